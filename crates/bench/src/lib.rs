@@ -1,0 +1,1 @@
+//! Scenario runner, load generator and history checker.

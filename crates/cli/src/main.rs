@@ -1,0 +1,3 @@
+//! The zledger command.
+
+fn main() {}

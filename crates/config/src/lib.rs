@@ -1,0 +1,1 @@
+//! Configuration files, certificates and TLS identities.

@@ -1,0 +1,1 @@
+//! Cross-region channels, link modes and global checkpoints.

@@ -1,0 +1,1 @@
+//! Mirrors of remote balances as of a checkpoint.

@@ -1,0 +1,1 @@
+//! One replica, composed from the protocol and storage crates.

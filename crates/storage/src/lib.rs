@@ -1,0 +1,1 @@
+//! Log segments, snapshots, append-only files and indexes.

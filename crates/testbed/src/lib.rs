@@ -1,0 +1,1 @@
+//! Local cluster supervisor and WAN relay.

@@ -1,0 +1,1 @@
+//! Identifiers, commands, events, heads, checkpoints and their canonical encoding.
