@@ -1,3 +1,37 @@
-//! The zledger command.
+//! The `zledger` command.
+//!
+//! Each subcommand is a module with a clap `Arguments` struct and a `run` function that builds its
+//! own runtime, because the server, the load generator and the one-shot clients need different
+//! thread counts.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A multi-region settlement ledger that keeps settling through link outages.
+#[derive(Parser)]
+#[command(name = "zledger", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.command {}
+}
