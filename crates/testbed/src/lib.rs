@@ -1,1 +1,3 @@
 //! Local cluster supervisor and WAN relay.
+
+pub mod relay;
