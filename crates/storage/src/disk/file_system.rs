@@ -1,0 +1,119 @@
+//! A [`Disk`] backed by a directory of the operating system.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use super::{Disk, File, validate_name};
+
+/// A directory that this process holds an exclusive lock on.
+#[derive(Debug)]
+pub struct FileSystemDisk {
+    path: PathBuf,
+    /// Holds the lock until it is closed.
+    directory: fs::File,
+}
+
+impl FileSystemDisk {
+    /// Opens and locks the existing directory at `path`.
+    pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory }),
+            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
+            Err(fs::TryLockError::WouldBlock) => {
+                let message = format!("directory {} is locked by another process", path.display());
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
+            }
+        }
+    }
+
+    fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
+        validate_name(name)?;
+        Ok(self.path.join(name))
+    }
+
+    fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
+        let path = self.resolve_name(name)?;
+        let file =
+            options.read(true).write(true).open(&path).map_err(add_context("open", &path))?;
+        Ok(Arc::new(FileSystemFile { path, file }))
+    }
+}
+
+impl Disk for FileSystemDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.open_with(name, fs::OpenOptions::new().create_new(true)),
+        }
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, &mut fs::OpenOptions::new())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(add_context("list", &self.path))? {
+            let entry = entry.map_err(add_context("list", &self.path))?;
+            if !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let old_path = self.resolve_name(old_name)?;
+        fs::rename(&old_path, self.resolve_name(new_name)?)
+            .map_err(add_context("rename", &old_path))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.resolve_name(name)?;
+        fs::remove_file(&path).map_err(add_context("remove", &path))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all().map_err(add_context("sync", &self.path))
+    }
+}
+
+#[derive(Debug)]
+struct FileSystemFile {
+    path: PathBuf,
+    file: fs::File,
+}
+
+impl File for FileSystemFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(add_context("read", &self.path))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(data, offset).map_err(add_context("write", &self.path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(add_context("sync", &self.path))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length).map_err(add_context("resize", &self.path))
+    }
+}
+
+/// Returns a function that adds `operation` and `path` to an error and keeps its kind.
+fn add_context(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+    }
+}
