@@ -1,1 +1,47 @@
 //! Identifiers, commands, events, heads, checkpoints and their canonical encoding.
+//!
+//! A leader orders client [`Request`]s and gateway [`Command`]s into a [`Block`]. Executing the
+//! block yields [`Event`]s, which are the leaves under its [`BlockHeader`]. Headers are the leaves
+//! under a region's [`Head`], and one [`CertifiedHead`] per region forms a [`Checkpoint`].
+//!
+//! The order of fields and enum variants is part of the stored, signed and wire formats.
+
+mod account;
+mod block;
+mod channel;
+mod checkpoint;
+pub mod encoding;
+mod event;
+mod genesis;
+mod head;
+mod ids;
+mod link;
+mod money;
+mod note;
+mod proof;
+mod receipt;
+mod reply;
+mod request;
+mod signing;
+mod time;
+mod view;
+
+pub use account::*;
+pub use block::*;
+pub use channel::*;
+pub use checkpoint::*;
+pub use event::*;
+pub use genesis::*;
+pub use head::*;
+pub use ids::*;
+pub use link::*;
+pub use money::*;
+pub use note::*;
+pub use proof::*;
+pub use receipt::*;
+pub use reply::*;
+pub use request::*;
+pub use signing::*;
+pub use time::*;
+pub use view::*;
+pub use zledger_merkle::{Hash, TreeHead};

@@ -1,0 +1,51 @@
+//! The interface between the HTTP layer and a replica.
+
+use zledger_types::{
+    Account, AccountId, Acknowledgement, BankId, Position, PublishedCheckpoint, PublishedProof,
+    Receipt, ReceiptMode, RemoteAccount, ReplicaStatus, Request, ServiceError, TransferId,
+    TransferRecord,
+};
+
+/// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
+pub trait Reply<T>: Future<Output = Result<T, ServiceError>> + Send {}
+
+impl<T, F: Future<Output = Result<T, ServiceError>> + Send> Reply<T> for F {}
+
+/// One replica. Callers validate and authorize every argument first.
+pub trait Backend: Send + Sync + 'static {
+    /// Returns the replica's own state, without consulting any other replica.
+    fn get_status(&self) -> ReplicaStatus;
+
+    /// Returns the index of the region's leader. It is cheap enough to call for every request.
+    fn get_leader(&self) -> Option<u8>;
+
+    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order.
+    fn submit(&self, requests: Vec<Request>, mode: ReceiptMode) -> impl Reply<Acknowledgement>;
+
+    /// Reads accounts of this region, linearizably and all at one height.
+    fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;
+
+    /// Reads an account of another region at a checkpoint that is at least `min_checkpoint`.
+    fn read_remote_account(&self, id: AccountId, min_checkpoint: u64) -> impl Reply<RemoteAccount>;
+
+    /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.
+    fn read_transfers(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> impl Reply<Vec<Option<TransferRecord>>>;
+
+    /// Creates the receipt of a position that [`Self::read_transfers`] returned.
+    fn create_receipt(&self, position: Position) -> impl Reply<Receipt>;
+
+    /// Proves a transfer of the sender `bank` against `checkpoint`, by default the latest.
+    fn prove_transfer(
+        &self,
+        bank: BankId,
+        id: TransferId,
+        checkpoint: Option<u64>,
+    ) -> impl Reply<PublishedProof>;
+
+    /// Reads the checkpoint `number`, by default the latest.
+    fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint>;
+}

@@ -1,0 +1,190 @@
+//! The trust root: the regions, banks and replica keys with which a ledger starts.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{
+    AccountId, BankId, Hash, MAX_REGION_COUNT, MAX_REPLICA_COUNT, PublicKey, RegionId,
+    ReplicaSignature, SignatureError,
+};
+
+const MAX_REGION_NAME_LENGTH: usize = 16;
+
+/// A validated description of a ledger. Its hash identifies the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "GenesisDocument", try_from = "GenesisDocument")]
+pub struct Genesis {
+    id: Hash,
+    regions: Vec<Region>,
+    banks: BTreeSet<BankId>,
+}
+
+/// One region of a ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    /// Up to 16 lower-case letters and digits, starting with a letter.
+    pub name: String,
+    /// The banks that are based here. A bank can hold accounts in every region.
+    pub banks: Vec<BankId>,
+    /// The key of each replica, by index.
+    pub replica_keys: Vec<PublicKey>,
+}
+
+impl Region {
+    /// Returns the size of the smallest majority of replicas.
+    pub fn get_majority(&self) -> usize {
+        self.replica_keys.len() / 2 + 1
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GenesisDocument {
+    version: u8,
+    regions: Vec<Region>,
+}
+
+impl Format for GenesisDocument {
+    const TAG: Tag = Tag::Genesis;
+}
+
+impl Genesis {
+    /// Validates `regions`.
+    pub fn new(regions: Vec<Region>) -> Result<Self, GenesisError> {
+        GenesisDocument { version: GenesisDocument::VERSION, regions }.try_into()
+    }
+
+    /// The ledger id, to which every signature and chain is bound.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// The regions, indexed by [`RegionId`].
+    pub fn regions(&self) -> &[Region] {
+        &self.regions
+    }
+
+    /// Iterates over the id of every region.
+    pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.regions.len() as u8).map(RegionId)
+    }
+
+    /// Returns the region named `name`.
+    pub fn find_region(&self, name: &str) -> Option<RegionId> {
+        self.region_ids().find(|region| self.regions[region.index()].name == name)
+    }
+
+    /// Returns whether `bank` is a member.
+    pub fn has_bank(&self, bank: BankId) -> bool {
+        self.banks.contains(&bank)
+    }
+
+    /// Parses `REGION:BANK:NUMBER`. Numbers have no sign or leading zero, so that one account has
+    /// one spelling.
+    pub fn parse_account_id(&self, text: &str) -> Result<AccountId, AccountIdError> {
+        let parse_number = |part: &str| {
+            let is_canonical = part == "0" || part.starts_with(|first| matches!(first, '1'..='9'));
+            part.parse::<u64>().ok().filter(|_| is_canonical).ok_or(AccountIdError::Malformed)
+        };
+        let (region, rest) = text.split_once(':').ok_or(AccountIdError::Malformed)?;
+        let (bank, number) = rest.split_once(':').ok_or(AccountIdError::Malformed)?;
+        let region = self.find_region(region).ok_or(AccountIdError::UnknownRegion)?;
+        let bank = u16::try_from(parse_number(bank)?).ok().map(BankId);
+        let bank = bank.filter(|bank| self.has_bank(*bank)).ok_or(AccountIdError::UnknownBank)?;
+        AccountId::new(region, bank, parse_number(number)?).ok_or(AccountIdError::Malformed)
+    }
+
+    /// Formats `id`, whose region must exist, as `REGION:BANK:NUMBER`.
+    pub fn format_account_id(&self, id: AccountId) -> String {
+        format!("{}:{}:{}", self.regions[id.region().index()].name, id.bank(), id.number())
+    }
+
+    /// Checks that a replica of `region` signed `digest`.
+    pub fn verify_signature(
+        &self,
+        region: RegionId,
+        digest: Hash,
+        signature: &ReplicaSignature,
+    ) -> Result<(), SignatureError> {
+        let replica = signature.replica;
+        let key = (self.regions.get(region.index()))
+            .and_then(|region| region.replica_keys.get(usize::from(replica)))
+            .ok_or(SignatureError::UnknownReplica { region, replica })?;
+        let is_valid = key.verify(self.id, digest, signature);
+        is_valid.then_some(()).ok_or(SignatureError::Invalid { region, replica })
+    }
+}
+
+impl From<Genesis> for GenesisDocument {
+    fn from(genesis: Genesis) -> Self {
+        Self { version: Self::VERSION, regions: genesis.regions }
+    }
+}
+
+impl TryFrom<GenesisDocument> for Genesis {
+    type Error = GenesisError;
+
+    fn try_from(document: GenesisDocument) -> Result<Self, GenesisError> {
+        if document.version != GenesisDocument::VERSION {
+            return Err(GenesisError::Version(document.version));
+        }
+        if !(1..=MAX_REGION_COUNT).contains(&document.regions.len()) {
+            return Err(GenesisError::RegionCount(document.regions.len()));
+        }
+        let (mut names, mut banks) = (BTreeSet::new(), BTreeSet::new());
+        for region in &document.regions {
+            if !is_region_name(&region.name) || !names.insert(&region.name) {
+                return Err(GenesisError::RegionName(region.name.clone()));
+            }
+            if !(1..=MAX_REPLICA_COUNT).contains(&region.replica_keys.len()) {
+                return Err(GenesisError::ReplicaCount(region.replica_keys.len()));
+            }
+            for &bank in &region.banks {
+                if bank == BankId::TREASURY || bank > BankId::MAX || !banks.insert(bank) {
+                    return Err(GenesisError::Bank(bank));
+                }
+            }
+        }
+        Ok(Self { id: document.compute_hash(), regions: document.regions, banks })
+    }
+}
+
+fn is_region_name(name: &str) -> bool {
+    name.len() <= MAX_REGION_NAME_LENGTH
+        && name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit())
+}
+
+/// The reason why a ledger description is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum GenesisError {
+    #[error("trust root version {0} is not supported; expected 1")]
+    Version(u8),
+    #[error("the region count is {0}; expected 1 to {MAX_REGION_COUNT}")]
+    RegionCount(usize),
+    #[error("the replica count is {0}; expected 1 to {MAX_REPLICA_COUNT}")]
+    ReplicaCount(usize),
+    #[error(
+        "region name {0:?} must be unique, start with a letter, and have at most \
+         {MAX_REGION_NAME_LENGTH} lower-case letters and digits"
+    )]
+    RegionName(String),
+    #[error("bank {0} must be unique and between 1 and {maximum}", maximum = BankId::MAX)]
+    Bank(BankId),
+}
+
+/// The reason why a string is not an account id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum AccountIdError {
+    #[error("expected REGION:BANK:NUMBER, where NUMBER has up to 14 digits and no leading zero")]
+    Malformed,
+    #[error("the ledger has no such region")]
+    UnknownRegion,
+    #[error("the ledger has no such bank")]
+    UnknownBank,
+}

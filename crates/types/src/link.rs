@@ -1,0 +1,92 @@
+//! The mode of a link between two regions, and the settings that determine it.
+
+use serde::{Deserialize, Serialize};
+
+/// Determines whether new holds are sent. It never affects a balance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkMode {
+    /// Holds are sent at once.
+    #[default]
+    Connected,
+    /// Holds wait in the outbox.
+    Autonomous,
+    /// Holds are sent, and some that were buffered are not yet final.
+    Reconciling,
+}
+
+impl LinkMode {
+    /// The name that the API publishes.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Connected => "connected",
+            Self::Autonomous => "autonomous",
+            Self::Reconciling => "reconciling",
+        }
+    }
+}
+
+/// The replicated state of one end of a link, which survives a leader change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkState {
+    /// The current mode.
+    pub mode: LinkMode,
+    /// The Unix time at which `mode` began.
+    pub changed_at_ms: u64,
+    /// The number of recent relapses, which lengthens the hold-down.
+    pub relapse_count: u32,
+    /// A reconciliation or flush lasts until this many holds are resolved.
+    pub target_count: u64,
+    /// How often the link has entered [`LinkMode::Autonomous`].
+    pub autonomous_entries: u64,
+}
+
+/// Thresholds and limits of the links to other regions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkSettings {
+    /// A link becomes autonomous after this long without a probe reply.
+    pub silence_timeout_ms: u64,
+    /// A link becomes autonomous when the median round trip exceeds this.
+    pub enter_rtt_ms: u64,
+    /// The period over which the median round trip is taken.
+    pub rtt_window_ms: u64,
+    /// The round trip must stay under this during the hold-down.
+    pub leave_rtt_ms: u64,
+    /// The hold-down without a recent relapse.
+    pub hold_down_ms: u64,
+    /// Each relapse multiplies the hold-down by this.
+    pub hold_down_factor: u64,
+    /// The longest hold-down.
+    pub max_hold_down_ms: u64,
+    /// An autonomous link that answers probes is flushed when its oldest hold is this old.
+    pub flush_age_ms: u64,
+    /// New transfers to a region are refused while this many are buffered for it.
+    pub max_buffered_count: u64,
+}
+
+impl Default for LinkSettings {
+    fn default() -> Self {
+        Self {
+            silence_timeout_ms: 3000,
+            enter_rtt_ms: 500,
+            rtt_window_ms: 5000,
+            leave_rtt_ms: 400,
+            hold_down_ms: 2000,
+            hold_down_factor: 4,
+            max_hold_down_ms: 300_000,
+            flush_age_ms: 30_000,
+            max_buffered_count: 100_000_000,
+        }
+    }
+}
+
+/// A class of traffic between two regions. Messages keep their order within one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and latency-critical.
+    Control,
+    /// Holds.
+    Bulk,
+    /// Yields to `Bulk`.
+    Background,
+}

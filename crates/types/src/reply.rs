@@ -1,0 +1,164 @@
+//! What a replica answers to the API layer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, AlarmKind, Checkpoint, Hash, LinkState, Position, Reason, Receipt, RegionId, Transfer,
+    TransferProof,
+};
+
+/// The current status of a recorded request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// It took effect and is final.
+    Settled,
+    /// The money is held. This ends as `Settled` or `Refunded`.
+    Held,
+    /// The destination refused it, and the payer has the money again.
+    Refunded(Reason),
+    /// It changed nothing.
+    Rejected(Reason),
+}
+
+/// The form of the receipts for a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptMode {
+    /// One receipt for each recorded request.
+    Individual,
+    /// One receipt for each run of consecutive events.
+    Shared,
+}
+
+/// The answer to a batch of requests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Acknowledgement {
+    /// One result per request, in order.
+    pub results: Vec<RequestResult>,
+    /// The receipts that `results` refer to.
+    pub receipts: Vec<Receipt>,
+}
+
+/// The answer to one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestResult {
+    /// The request is in the chain, from this submission or an earlier one.
+    Recorded {
+        /// Its current status.
+        status: Status,
+        /// Its first event.
+        position: Position,
+        /// The index of its receipt in [`Acknowledgement::receipts`].
+        receipt_index: usize,
+    },
+    /// Another request with the same key is in the chain.
+    Conflict,
+}
+
+/// A transfer that a region sent or received.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransferRecord {
+    /// What the bank sent.
+    pub transfer: Transfer,
+    /// Its current status, as far as the answering region knows.
+    pub status: Status,
+    /// Its first event in the answering region.
+    pub position: Position,
+}
+
+/// An account of another region, as of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteAccount {
+    /// `None` if the account did not exist at that checkpoint.
+    pub account: Option<Account>,
+    /// The checkpoint's number.
+    pub checkpoint: u64,
+    /// The Unix time of the account's region's head in that checkpoint.
+    pub as_of_ms: u64,
+}
+
+/// A checkpoint with the root of the global tree that ends at it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PublishedCheckpoint {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The root of the first `checkpoint.number` checkpoints.
+    pub root: Hash,
+    /// See [`sign_checkpoint_note`](crate::sign_checkpoint_note).
+    pub note: String,
+}
+
+/// A proof with the root that it verifies against.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PublishedProof {
+    /// The proof. Its first step is the transfer's request.
+    pub proof: TransferProof,
+    /// The root of the global tree at the proof's checkpoint.
+    pub root: Hash,
+    /// Regions that have a covered step but could not be reached, so that the step is missing.
+    pub unavailable_regions: Vec<RegionId>,
+}
+
+/// One replica's own view, which may be stale.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// The replica's region.
+    pub region: RegionId,
+    /// The replica's index.
+    pub replica: u8,
+    /// The region's leader.
+    pub leader: Option<u8>,
+    /// The regional term.
+    pub term: u64,
+    /// The height of the last executed block.
+    pub height: u64,
+    /// What the replica waits for before it is ready, or `None` if it is ready.
+    pub waiting_for: Option<String>,
+    /// Whether a snapshot, index merge or mirror catch-up is in progress.
+    pub has_background_work: bool,
+    /// The number of the latest checkpoint.
+    pub checkpoint: u64,
+    /// The checkpoint at which remote accounts are read.
+    pub readable_checkpoint: u64,
+    /// One row for each other region.
+    pub links: Vec<LinkStatus>,
+    /// The regions whose channels are stopped.
+    pub alarms: Vec<(RegionId, AlarmKind)>,
+}
+
+/// The state of the link to one other region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkStatus {
+    /// The other region.
+    pub region: RegionId,
+    /// The replicated mode.
+    pub state: LinkState,
+    /// The leader's recent median round trip, or `None` without probe replies.
+    pub rtt_ms: Option<u32>,
+    /// The number of holds for the region.
+    pub sent_count: u64,
+    /// The number of those that were released or refunded.
+    pub resolved_count: u64,
+    /// The number of those that were refunded.
+    pub refunded_count: u64,
+    /// The number of the region's holds that were credited or refused.
+    pub received_count: u64,
+    /// The age of the oldest unresolved hold.
+    pub oldest_held_age_ms: Option<u64>,
+}
+
+/// The reason why a replica gives no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ServiceError {
+    /// Nothing was changed, and a later attempt may succeed (HTTP 503).
+    #[error("{0}")]
+    Unavailable(String),
+    /// The write may or may not be committed (HTTP 503).
+    #[error("the outcome is unknown because {0}; resend the same request")]
+    UnknownOutcome(String),
+    /// Nothing was changed, because a queue or the outbox is full (HTTP 429).
+    #[error("{0}")]
+    Overloaded(String),
+    /// The checkpoint or transfer does not exist, or the checkpoint does not cover it (HTTP 404).
+    #[error("{0}")]
+    NotFound(String),
+}

@@ -1,0 +1,162 @@
+//! What clients ask the ledger to do, and the outcomes that it records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, BankId, Currency, RequestKey, TransferId};
+
+/// The largest number of items in one batch or bulk issuance.
+pub const MAX_BATCH_SIZE: usize = 8192;
+/// The largest length of [`Transfer::reference`] in bytes.
+pub const MAX_REFERENCE_BYTES: usize = 140;
+
+/// A client's write. The debited or changed account is in the region that orders it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Moves money between two accounts.
+    Transfer(Transfer),
+    /// Opens an account. Repeating it with the same currency changes nothing.
+    OpenAccount(AccountId, Currency),
+    /// Freezes, unfreezes or closes an account.
+    ChangeAccount(AccountId, AccountAction),
+    /// Creates money in one account.
+    Issue(SupplyChange),
+    /// Removes money from one account.
+    Redeem(SupplyChange),
+    /// Creates money in many accounts, in all of them or in none.
+    IssueBulk(BulkIssuance),
+}
+
+impl Request {
+    /// Returns the idempotency key. Requests that move no money have none.
+    pub fn get_key(&self) -> Option<RequestKey> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer.get_key()),
+            Self::Issue(SupplyChange { id, .. })
+            | Self::Redeem(SupplyChange { id, .. })
+            | Self::IssueBulk(BulkIssuance { id, .. }) => {
+                Some(RequestKey { bank: BankId::TREASURY, id: *id })
+            }
+            Self::OpenAccount(..) | Self::ChangeAccount(..) => None,
+        }
+    }
+
+    /// Returns the cost of ordering and executing the request, in units of one transfer.
+    pub fn get_weight(&self) -> usize {
+        match self {
+            Self::IssueBulk(issuance) => issuance.items.len().max(1),
+            _ => 1,
+        }
+    }
+}
+
+/// A payment from one account to another, in the same region or not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Chosen by the bank that owns `debit_account`.
+    pub id: TransferId,
+    /// The payer.
+    pub debit_account: AccountId,
+    /// The payee.
+    pub credit_account: AccountId,
+    /// The amount in `currency`.
+    pub amount: Amount,
+    /// The currency of both accounts.
+    pub currency: Currency,
+    /// The bank's own text, at most [`MAX_REFERENCE_BYTES`] long.
+    pub reference: Option<Box<str>>,
+    /// The Unix time after which the payee's region refuses the transfer, by its own clock.
+    pub deadline_ms: Option<u64>,
+}
+
+impl Transfer {
+    /// Returns the idempotency key.
+    pub fn get_key(&self) -> RequestKey {
+        RequestKey { bank: self.debit_account.bank(), id: self.id }
+    }
+}
+
+/// A change of an account's status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountAction {
+    /// Blocks new debits and credits.
+    Freeze,
+    /// Reverses `Freeze`.
+    Unfreeze,
+    /// Closes an account whose `available` and `held` are zero.
+    Close,
+}
+
+/// An issuance or redemption.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupplyChange {
+    /// Chosen by the treasury.
+    pub id: TransferId,
+    /// The credited or debited account.
+    pub account: AccountId,
+    /// The amount in `currency`.
+    pub amount: Amount,
+    /// The currency of the account.
+    pub currency: Currency,
+}
+
+/// Issuances to many accounts under one id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkIssuance {
+    /// Chosen by the treasury.
+    pub id: TransferId,
+    /// The currency of every account.
+    pub currency: Currency,
+    /// At most [`MAX_BATCH_SIZE`] accounts, each with its amount.
+    pub items: Vec<(AccountId, Amount)>,
+}
+
+/// The recorded result of a [`Request`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The request took effect and is final.
+    Settled,
+    /// The money is held for a transfer to another region.
+    Held {
+        /// The transfer's number in the channel to that region, from 0.
+        sequence: u64,
+    },
+    /// The request changed nothing.
+    Rejected(Reason),
+}
+
+/// The cause of a rejection or a refund.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reason {
+    /// The debited account's `available` is below the amount.
+    InsufficientFunds,
+    /// An account does not exist.
+    AccountNotFound,
+    /// An account is closed.
+    AccountClosed,
+    /// An account is frozen.
+    AccountFrozen,
+    /// An account has another currency.
+    CurrencyMismatch,
+    /// The transfer's deadline has passed.
+    DeadlineExpired,
+    /// The account to close has `available` or `held` money.
+    AccountNotEmpty,
+    /// The issuance would take the region's net issuance above [`Amount::MAX`].
+    SupplyCapExceeded,
+}
+
+impl Reason {
+    /// The name that the API publishes.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::AccountNotFound => "account_not_found",
+            Self::AccountClosed => "account_closed",
+            Self::AccountFrozen => "account_frozen",
+            Self::CurrencyMismatch => "currency_mismatch",
+            Self::DeadlineExpired => "deadline_expired",
+            Self::AccountNotEmpty => "account_not_empty",
+            Self::SupplyCapExceeded => "supply_cap_exceeded",
+        }
+    }
+}
