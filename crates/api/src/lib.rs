@@ -1,1 +1,39 @@
-//! JSON documents of the HTTP API.
+//! The JSON documents of the HTTP API, shared by the server and the client.
+//!
+//! This crate describes syntax only and depends on no ledger type: the server validates values.
+//! Request documents refuse unknown fields, so that a misspelled field is never ignored. Reply
+//! documents accept them, so that an old client works with a newer server.
+
+mod account;
+mod batch;
+mod checkpoint;
+mod outcome;
+mod problem;
+mod scalar;
+mod status;
+mod supply;
+mod transfer;
+
+pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest};
+pub use batch::{AccountLookup, TransferLookup};
+pub use batch::{Batch, BatchReply, BatchResult, LookupReply, ReceiptMode};
+pub use checkpoint::{ChannelReport, Checkpoint, Head, Reconciliation, Tally, Totals};
+pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
+pub use problem::{Problem, ProblemCode};
+pub use scalar::{AccountId, Amount, Currency, RegionName};
+pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status};
+pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
+pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};
+pub use uuid::Uuid;
+
+/// The maximum number of items in a batch, a bulk issuance or a lookup.
+pub const MAX_BATCH_ITEMS: usize = 8192;
+
+/// The maximum size in bytes of a request body that holds a list of items.
+pub const MAX_BATCH_BODY_BYTES: usize = 8 << 20;
+
+/// The maximum size in bytes of any other request body.
+pub const MAX_SINGLE_BODY_BYTES: usize = 16 << 10;
+
+/// The reply header that holds the URL of the region's leader.
+pub const LEADER_HEADER: &str = "zledger-leader";

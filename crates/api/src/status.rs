@@ -1,0 +1,95 @@
+//! A replica's own state.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::RegionName;
+
+/// A replica's own state. It is served without a quorum, so it may be stale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The replica's region.
+    pub region: RegionName,
+    /// The replica's index in its region, from 0.
+    pub replica: u8,
+    /// The replica's role in regional consensus.
+    pub role: ReplicaRole,
+    /// The leader's index, if known.
+    pub leader: Option<u8>,
+    /// The leader's URL, if known.
+    pub leader_url: Option<String>,
+    /// The regional consensus term.
+    pub term: u64,
+    /// The height of the last applied block.
+    pub height: u64,
+    /// Whether the replica is caught up and knows a leader.
+    pub ready: bool,
+    /// What the replica waits for, if it is not ready.
+    pub waiting_for: Option<String>,
+    /// Whether a snapshot, index merge or mirror catch-up is in progress.
+    pub has_background_work: bool,
+    /// The number of the latest checkpoint that the replica knows, or 0.
+    pub checkpoint: u64,
+    /// The checkpoint at which accounts of other regions are read, or 0.
+    pub readable_checkpoint: u64,
+    /// Conditions that need an operator.
+    pub alarms: Vec<Alarm>,
+    /// The link to each other region.
+    pub links: BTreeMap<RegionName, Link>,
+}
+
+/// A replica's role in regional consensus.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    /// It orders the region's blocks.
+    Leader,
+    /// It forwards writes to the leader.
+    Follower,
+}
+
+/// A condition that needs an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    /// The region that the alarm is about.
+    pub region: RegionName,
+    /// The kind of condition, such as `fork` or `rollback`.
+    pub kind: String,
+}
+
+/// The link to another region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Link {
+    /// Whether new holds are sent.
+    pub mode: LinkMode,
+    /// The measured round-trip time in milliseconds, if known.
+    pub rtt_ms: Option<u32>,
+    /// Outgoing transfers that are not yet final: `sent_count - resolved_count`.
+    pub buffered_count: u64,
+    /// Outgoing transfers held so far.
+    pub sent_count: u64,
+    /// Outgoing transfers released or refunded so far.
+    pub resolved_count: u64,
+    /// Outgoing transfers refunded so far.
+    pub refunded_count: u64,
+    /// Incoming transfers credited or refused so far.
+    pub received_count: u64,
+    /// The age in milliseconds of the oldest outgoing transfer that is not yet final.
+    pub oldest_held_age_ms: Option<u64>,
+    /// How many times the link has entered `autonomous`.
+    pub autonomous_entries: u64,
+}
+
+/// The mode of a link. It gates the sending of new holds, and never affects a balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkMode {
+    /// Holds are sent immediately.
+    Connected,
+    /// Holds wait in the outbox.
+    Autonomous,
+    /// The outbox is being replayed.
+    Reconciling,
+}

@@ -1,0 +1,144 @@
+//! The client handle and its options.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http::Method;
+use serde::de::DeserializeOwned;
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    ClientConfig, Error,
+    region::{Lane, Region},
+    retry::Call,
+};
+
+/// A client for one credential. Clones are cheap, and share connections and `min_checkpoint`.
+#[derive(Clone)]
+pub struct Client {
+    routes: Arc<Routes>,
+    min_checkpoint: Arc<AtomicU64>,
+    timeout: Duration,
+    retries_enabled: bool,
+}
+
+struct Routes {
+    tls: TlsConnector,
+    regions: BTreeMap<String, Region>,
+    /// If set, it gets every request, whichever region the request belongs to.
+    pinned: Option<Region>,
+}
+
+impl Client {
+    /// Loads the credential. Connections open on demand, in the caller's tokio runtime.
+    pub fn new(config: &ClientConfig) -> Result<Self, Error> {
+        let tls = config.build_tls_connector()?;
+        let mut regions = BTreeMap::new();
+        for (name, urls) in &config.regions {
+            if urls.is_empty() {
+                return Err(Error::InvalidArgument(format!("region {name:?} has no replica URL")));
+            }
+            regions.insert(name.clone(), Region::new(urls, &tls, Some(config.liveness_timeout))?);
+        }
+        Ok(Self {
+            routes: Arc::new(Routes { tls, regions, pinned: None }),
+            min_checkpoint: Arc::default(),
+            timeout: config.timeout,
+            retries_enabled: true,
+        })
+    }
+
+    /// Returns a clone whose calls take at most `timeout`, retries included.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone that retries until its timeout, or makes one attempt for each call.
+    pub fn with_retries(&self, retries_enabled: bool) -> Self {
+        Self { retries_enabled, ..self.clone() }
+    }
+
+    /// Returns a client that sends every request to one replica, with retries disabled.
+    ///
+    /// It opens its own connections, and waits for a hung replica until the call's timeout.
+    pub fn pin_replica(&self, region: &str, index: usize) -> Result<Self, Error> {
+        let replica = self.get_region(region)?.replicas.get(index).ok_or_else(|| {
+            Error::InvalidArgument(format!("region {region:?} has no replica with index {index}"))
+        })?;
+        let tls = self.routes.tls.clone();
+        let pinned = Some(Region::new(std::slice::from_ref(&replica.url), &tls, None)?);
+        let routes = Arc::new(Routes { tls, regions: BTreeMap::new(), pinned });
+        Ok(Self { routes, retries_enabled: false, ..self.clone() })
+    }
+
+    /// Returns the highest checkpoint number that a remote read has returned, or 0.
+    pub fn get_min_checkpoint(&self) -> u64 {
+        self.min_checkpoint.load(Relaxed)
+    }
+
+    /// Makes later remote reads return state from `checkpoint` or newer. Use it to restore the
+    /// result of [`Client::get_min_checkpoint`] after a restart.
+    pub fn raise_min_checkpoint(&self, checkpoint: u64) {
+        self.min_checkpoint.fetch_max(checkpoint, Relaxed);
+    }
+
+    /// Sends any request to `region` and returns the body of its 200 reply. Every method but `GET`
+    /// counts as a write.
+    pub async fn send_raw_request(
+        &self,
+        region: &str,
+        method: Method,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> Result<Bytes, Error> {
+        let (path, is_write) = (parse_path(path.to_owned())?, method != Method::GET);
+        let call = Call { method, path, body: body.into(), lane: Lane::Single, is_write };
+        call.execute(self.get_region(region)?, self.timeout, self.retries_enabled).await
+    }
+
+    pub(crate) async fn send_call<Reply: DeserializeOwned>(
+        &self,
+        region: &str,
+        call: Call,
+    ) -> Result<Reply, Error> {
+        let body =
+            call.execute(self.get_region(region)?, self.timeout, self.retries_enabled).await?;
+        serde_json::from_slice(&body).map_err(|error| {
+            let cause = format!("cannot decode the reply to {}: {error}", call.path);
+            if call.is_write { Error::OutcomeUnknown(cause) } else { Error::InvalidReply(cause) }
+        })
+    }
+
+    fn get_region(&self, name: &str) -> Result<&Region, Error> {
+        let Routes { regions, pinned, .. } = &*self.routes;
+        pinned.as_ref().or_else(|| regions.get(name)).ok_or_else(|| {
+            let names: Vec<_> = regions.keys().collect();
+            Error::InvalidArgument(format!("unknown region {name:?}, expected one of {names:?}"))
+        })
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Client")
+            .field("regions", &self.routes.regions.keys())
+            .field("timeout", &self.timeout)
+            .field("retries_enabled", &self.retries_enabled)
+            .finish_non_exhaustive()
+    }
+}
+
+pub(crate) fn parse_path(path: String) -> Result<http::uri::PathAndQuery, Error> {
+    let path = Bytes::from(path);
+    http::uri::PathAndQuery::from_maybe_shared(path.clone())
+        .map_err(|error| Error::InvalidArgument(format!("invalid path {path:?}: {error}")))
+}
