@@ -1,1 +1,27 @@
 //! Configuration files, certificates and TLS identities.
+//!
+//! A deployment has one certificate authority. Every connection uses mutual TLS, and the identity
+//! of each end is a DNS name in its certificate: see [`identify_client`] and [`identify_replica`].
+//! A replica reads a [`ServerConfig`]; a client reads a [`ClusterFile`].
+
+mod authority;
+mod cluster_file;
+mod error;
+mod files;
+mod identity;
+mod keys;
+mod server_config;
+mod tls;
+
+pub use authority::CertificateAuthority;
+pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
+pub use error::ConfigError;
+pub use files::{Access, write_file, write_json};
+pub use identity::{
+    get_credential_name, get_replica_server_name, identify_client, identify_replica,
+};
+pub use keys::{generate_signing_key, load_signing_key, load_trust_root, save_signing_key};
+pub use server_config::{
+    DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
+};
+pub use tls::{load_client_tls, load_server_tls};

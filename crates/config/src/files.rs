@@ -1,0 +1,83 @@
+//! Bounded reads and atomic, durable writes of small files.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{ConfigError, PathContext};
+
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Mode 0644, less the umask.
+    Public,
+    /// Mode 0600 from the moment the file exists.
+    OwnerOnly,
+}
+
+/// Replaces the file at `path` atomically and durably, and creates missing parent directories.
+pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), ConfigError> {
+    let mode = match access {
+        Access::Public => 0o644,
+        Access::OwnerOnly => 0o600,
+    };
+    let directory = get_parent_directory(path)?;
+    let replace_file = || -> io::Result<()> {
+        fs::create_dir_all(&directory)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(&directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(&directory)?.sync_all()
+    };
+    replace_file().with_path(path)
+}
+
+/// Writes `value` to `path` as indented JSON, like [`write_file`] with [`Access::Public`].
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
+    let text = serde_json::to_string_pretty(value).with_path(path)? + "\n";
+    write_file(path, text.as_bytes(), Access::Public)
+}
+
+/// Parses the JSON file at `path`.
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    serde_json::from_slice(&read_file(path)?).with_path(path)
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, ConfigError> {
+    let mut contents = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut contents))
+        .with_path(path)?;
+    if contents.len() as u64 > MAX_FILE_BYTES {
+        return Err(format!("file is larger than {MAX_FILE_BYTES} bytes")).with_path(path);
+    }
+    Ok(contents)
+}
+
+/// Returns the absolute path of the directory that contains `path`.
+pub(crate) fn get_parent_directory(path: &Path) -> Result<PathBuf, ConfigError> {
+    let mut directory = std::path::absolute(path).with_path(path)?;
+    directory.pop();
+    Ok(directory)
+}
+
+/// Resolves `paths`, which the file at `file_path` contains, against that file's directory.
+pub(crate) fn resolve_paths<'a>(
+    file_path: &Path,
+    paths: impl IntoIterator<Item = &'a mut PathBuf>,
+) -> Result<(), ConfigError> {
+    let directory = get_parent_directory(file_path)?;
+    for path in paths {
+        *path = directory.join(&*path);
+    }
+    Ok(())
+}

@@ -1,0 +1,203 @@
+//! The configuration file of one replica.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use zledger_types::{Genesis, LinkSettings, SigningKey};
+
+use crate::cluster_file::Credential;
+use crate::error::{ConfigError, PathContext};
+use crate::files::{Access, read_file, resolve_paths, write_file};
+use crate::{keys, tls};
+
+/// The default of [`ServerConfig::election_timeout_ms`].
+pub const DEFAULT_ELECTION_TIMEOUT_MS: u64 = 300;
+
+const MIN_ELECTION_TIMEOUT_MS: u64 = 50;
+
+/// The TOML file that `zledger server --config` reads. On disk, paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerConfig {
+    /// The name of this replica's region.
+    pub region: String,
+    /// This replica's index in its region.
+    pub replica: u8,
+    /// The directory of the log, snapshots and indexes.
+    pub data_directory: PathBuf,
+    /// A directory outside `data_directory` that survives a process crash but not a reboot. It
+    /// holds the marker that proves that `data_directory` was not rolled back.
+    pub runtime_directory: PathBuf,
+    /// The genesis record, as JSON.
+    pub trust_root: PathBuf,
+    /// The certificate authority's certificate, as PEM.
+    pub ca_certificate: PathBuf,
+    /// This replica's TLS certificate, as PEM.
+    pub certificate: PathBuf,
+    /// The private key of `certificate`, as PEM.
+    pub key: PathBuf,
+    /// The 32-byte seed of the Ed25519 key that signs receipts and heads.
+    pub signing_key: PathBuf,
+    /// The TCP address on which the HTTP API listens.
+    pub api_address: SocketAddr,
+    /// The TCP address on which the replica accepts its peers.
+    pub peer_address: SocketAddr,
+    /// The UDP address on which the replica accepts other regions.
+    pub wan_address: SocketAddr,
+    /// The number of network threads. The default is one for each core.
+    #[serde(default = "get_core_count")]
+    pub worker_threads: usize,
+    /// The shortest time without a leader after which the replica starts an election.
+    #[serde(default = "get_default_election_timeout_ms")]
+    pub election_timeout_ms: u64,
+    /// Every replica of this region in index order, this one included.
+    pub peers: Vec<PeerConfig>,
+    /// Every other region.
+    #[serde(default)]
+    pub remote_regions: Vec<RemoteRegionConfig>,
+    /// The thresholds of the link modes.
+    #[serde(default)]
+    pub link: LinkSettings,
+}
+
+/// A replica of the same region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    /// The TCP address at which the peer is reached.
+    pub peer_address: SocketAddr,
+    /// The base URL at which clients reach the peer.
+    pub api_url: String,
+}
+
+/// Another region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoteRegionConfig {
+    /// The region's name.
+    pub name: String,
+    /// The provisioned bandwidth of the link to the region.
+    pub bandwidth_mbit: u32,
+    /// The UDP addresses of the region's replicas, in index order.
+    pub wan_addresses: Vec<SocketAddr>,
+}
+
+impl ServerConfig {
+    /// Reads and validates the file at `path`, and makes every path in it absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = toml::from_slice(&read_file(path)?).with_path(path)?;
+        resolve_paths(
+            path,
+            [
+                &mut config.data_directory,
+                &mut config.runtime_directory,
+                &mut config.trust_root,
+                &mut config.ca_certificate,
+                &mut config.certificate,
+                &mut config.key,
+                &mut config.signing_key,
+            ],
+        )?;
+        config.validate().with_path(path)?;
+        Ok(config)
+    }
+
+    /// Writes the file to `path` atomically, with its paths unchanged.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        write_file(path, toml::to_string(self).with_path(path)?.as_bytes(), Access::Public)
+    }
+
+    /// Reads the trust root, and checks that it has exactly this file's regions and replicas.
+    pub fn load_trust_root(&self) -> Result<Genesis, ConfigError> {
+        let genesis = keys::load_trust_root(&self.trust_root)?;
+        self.check_membership(&genesis).with_path(&self.trust_root)?;
+        Ok(genesis)
+    }
+
+    /// Reads the key that signs receipts and heads.
+    pub fn load_signing_key(&self) -> Result<SigningKey, ConfigError> {
+        keys::load_signing_key(&self.signing_key)
+    }
+
+    /// Builds the TLS configuration for connections that this replica opens.
+    pub fn load_client_tls(&self) -> Result<rustls::ClientConfig, ConfigError> {
+        tls::load_client_tls(&self.ca_certificate, &self.get_credential())
+    }
+
+    /// Builds the TLS configuration for connections that this replica accepts.
+    pub fn load_server_tls(&self) -> Result<rustls::ServerConfig, ConfigError> {
+        tls::load_server_tls(&self.ca_certificate, &self.get_credential())
+    }
+
+    fn get_credential(&self) -> Credential {
+        Credential { certificate: self.certificate.clone(), key: self.key.clone() }
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        if usize::from(self.replica) >= self.peers.len() {
+            return Err(format!(
+                "replica is {}, but peers has {} entries",
+                self.replica,
+                self.peers.len()
+            ));
+        }
+        if self.worker_threads == 0 {
+            return Err("worker_threads is 0, expected at least 1".to_owned());
+        }
+        if self.election_timeout_ms < MIN_ELECTION_TIMEOUT_MS {
+            let timeout_ms = self.election_timeout_ms;
+            return Err(format!(
+                "election_timeout_ms is {timeout_ms}, expected at least {MIN_ELECTION_TIMEOUT_MS}"
+            ));
+        }
+        if self.runtime_directory.starts_with(&self.data_directory) {
+            return Err(format!(
+                "runtime_directory {} is inside data_directory",
+                self.runtime_directory.display()
+            ));
+        }
+        let mut names = BTreeSet::from([&self.region]);
+        for remote in &self.remote_regions {
+            if !names.insert(&remote.name) {
+                return Err(format!("region {:?} is configured twice", remote.name));
+            }
+            if remote.bandwidth_mbit == 0 {
+                return Err(format!(
+                    "bandwidth_mbit of region {:?} is 0, expected at least 1",
+                    remote.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_membership(&self, genesis: &Genesis) -> Result<(), String> {
+        let remote = self
+            .remote_regions
+            .iter()
+            .map(|region| (region.name.as_str(), region.wan_addresses.len()));
+        let configured: BTreeSet<_> =
+            remote.chain([(self.region.as_str(), self.peers.len())]).collect();
+        let expected: BTreeSet<_> = genesis
+            .regions()
+            .iter()
+            .map(|region| (region.name.as_str(), region.replica_keys.len()))
+            .collect();
+        if configured != expected {
+            return Err(format!(
+                "the trust root has regions and replica counts {expected:?}, but the configuration has {configured:?}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn get_default_election_timeout_ms() -> u64 {
+    DEFAULT_ELECTION_TIMEOUT_MS
+}

@@ -1,0 +1,87 @@
+//! Mutual TLS 1.3 configurations that trust only the deployment's certificate authority.
+//!
+//! The handshake proves only that the authority issued the other end's certificate. The caller
+//! must still identify that certificate, because clients and replicas share the authority.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::RootCertStore;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+
+use crate::cluster_file::Credential;
+use crate::error::{ConfigError, PathContext};
+use crate::files::read_file;
+
+/// Builds a client configuration that presents `credential`. It sets no ALPN protocols.
+pub fn load_client_tls(
+    ca_certificate: &Path,
+    credential: &Credential,
+) -> Result<rustls::ClientConfig, ConfigError> {
+    rustls::ClientConfig::builder_with_provider(get_provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_root_certificates(load_root_store(ca_certificate)?)
+        .with_client_auth_cert(
+            load_certificates(&credential.certificate)?,
+            load_private_key(&credential.key)?,
+        )
+        .with_path(&credential.key)
+}
+
+/// Builds a server configuration that presents `credential` and requires a client certificate. It
+/// sets no ALPN protocols.
+pub fn load_server_tls(
+    ca_certificate: &Path,
+    credential: &Credential,
+) -> Result<rustls::ServerConfig, ConfigError> {
+    let provider = get_provider();
+    let verifier = WebPkiClientVerifier::builder_with_provider(
+        load_root_store(ca_certificate)?,
+        provider.clone(),
+    )
+    .build()
+    .with_path(ca_certificate)?;
+    rustls::ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(
+            load_certificates(&credential.certificate)?,
+            load_private_key(&credential.key)?,
+        )
+        .with_path(&credential.key)
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only cc")]
+fn get_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn load_root_store(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
+    let mut store = RootCertStore::empty();
+    for certificate in load_certificates(path)? {
+        store.add(certificate).with_path(path)?;
+    }
+    Ok(Arc::new(store))
+}
+
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_file(path)?)
+        .collect::<Result<_, _>>()
+        .with_path(path)?;
+    if certificates.is_empty() {
+        return Err("file contains no PEM certificate").with_path(path);
+    }
+    Ok(certificates)
+}
+
+fn load_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ConfigError> {
+    PrivateKeyDer::from_pem_slice(&read_file(path)?)
+        .map_err(|error| format!("file contains no valid PEM private key: {error}"))
+        .with_path(path)
+}
