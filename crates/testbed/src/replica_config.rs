@@ -1,0 +1,106 @@
+//! The replicas' configuration files.
+//!
+//! They are rewritten on every start, because the addresses of the relay and the proxies, and the
+//! runtime directory, belong to one run of the supervisor.
+
+use std::path::Path;
+
+use anyhow::Result;
+use zledger_config::{DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, ServerConfig};
+
+use crate::directory::{CA_CERTIFICATE_FILE, ReplicaPaths, TRUST_ROOT_FILE};
+use crate::links::Links;
+use crate::options::{ClusterOptions, ReplicaName};
+use crate::peer_proxy::PeerProxies;
+use crate::ports::PortRange;
+use crate::runtime_directory::RuntimeDirectory;
+
+/// A leader does most of a region's network work, so each replica gets twice its share of cores.
+const WORKER_THREADS_PER_CORE: usize = 2;
+const MAX_WORKER_THREADS: usize = 8;
+/// With more replicas than cores, a healthy leader can wait for the CPU longer than the default
+/// election timeout.
+const OVERSUBSCRIBED_ELECTION_TIMEOUT_MS: u64 = 1500;
+
+/// Everything that a replica's configuration refers to.
+pub(crate) struct ConfigWriter<'a> {
+    pub(crate) options: &'a ClusterOptions,
+    pub(crate) ports: &'a PortRange,
+    pub(crate) links: &'a Links,
+    pub(crate) proxies: Option<&'a PeerProxies>,
+    pub(crate) runtime_directory: &'a RuntimeDirectory,
+}
+
+impl ConfigWriter<'_> {
+    /// Writes the configuration of `replica`, and starts the proxies that it names.
+    pub(crate) async fn write_config(&self, replica: &ReplicaName) -> Result<()> {
+        let options = self.options;
+        let region = options.topology.find_region(&replica.region)?;
+        let (worker_threads, election_timeout_ms) =
+            choose_defaults(options.topology.list_replicas().len());
+        let relative_paths = ReplicaPaths::from_directory(Path::new(""));
+        let relative_root = Path::new(ReplicaPaths::CLUSTER_DIRECTORY);
+        let config = ServerConfig {
+            region: replica.region.clone(),
+            replica: replica.index,
+            data_directory: relative_paths.data_directory,
+            runtime_directory: self.runtime_directory.create_replica_directory(replica)?,
+            trust_root: relative_root.join(TRUST_ROOT_FILE),
+            ca_certificate: relative_root.join(CA_CERTIFICATE_FILE),
+            certificate: relative_paths.credential.certificate,
+            key: relative_paths.credential.key,
+            signing_key: relative_paths.signing_key,
+            api_address: self.ports.get_api_address(region, replica.index),
+            peer_address: self.ports.get_internal_address(region, replica.index),
+            wan_address: self.ports.get_internal_address(region, replica.index),
+            worker_threads: options.worker_threads.unwrap_or(worker_threads),
+            election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
+            peers: self.build_peers(region, replica).await?,
+            remote_regions: self.links.list_remote_regions(region),
+            link: options.link_settings,
+        };
+        Ok(config.save(&ReplicaPaths::new(&options.directory, replica).config)?)
+    }
+
+    async fn build_peers(&self, region: u8, replica: &ReplicaName) -> Result<Vec<PeerConfig>> {
+        let topology = &self.options.topology;
+        let mut peers = Vec::new();
+        for peer in topology.list_region_replicas(&replica.region) {
+            let mut peer_address = self.ports.get_internal_address(region, peer.index);
+            if let Some(proxies) = self.proxies
+                && peer != *replica
+            {
+                let (dialer, target) =
+                    (topology.find_replica(replica)?, topology.find_replica(&peer)?);
+                peer_address = proxies.add_route(dialer, target, peer_address).await?;
+            }
+            peers.push(PeerConfig {
+                peer_address,
+                api_url: self.ports.get_api_url(region, peer.index),
+            });
+        }
+        Ok(peers)
+    }
+}
+
+/// Returns the base port of the previous run, which is the API port of the first replica.
+pub(crate) fn load_previous_base_port(options: &ClusterOptions) -> Option<u16> {
+    let paths = ReplicaPaths::new(&options.directory, options.topology.list_replicas().first()?);
+    ServerConfig::load(&paths.config).ok().map(|config| config.api_address.port())
+}
+
+/// Returns the worker threads and election timeout for `process_count` replicas on this machine.
+fn choose_defaults(process_count: usize) -> (usize, u64) {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let worker_threads =
+        (WORKER_THREADS_PER_CORE * core_count / process_count).clamp(1, MAX_WORKER_THREADS);
+    let is_oversubscribed = process_count > core_count;
+    (
+        worker_threads,
+        if is_oversubscribed {
+            OVERSUBSCRIBED_ELECTION_TIMEOUT_MS
+        } else {
+            DEFAULT_ELECTION_TIMEOUT_MS
+        },
+    )
+}
