@@ -4,6 +4,8 @@
 //! own runtime, because the server, the load generator and the one-shot clients need different
 //! thread counts.
 
+mod dev;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -20,7 +22,10 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a local cluster and inject faults into it
+    Dev(dev::Arguments),
+}
 
 fn main() -> ExitCode {
     match run_command(Arguments::parse()) {
@@ -33,5 +38,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    match arguments.command {}
+    match arguments.command {
+        Command::Dev(arguments) => dev::run(arguments),
+    }
 }
