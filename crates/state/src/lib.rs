@@ -1,1 +1,24 @@
-//! The ledger state machine.
+//! The ledger state machine of one region.
+//!
+//! [`Ledger::execute`] is a deterministic function of the blocks so far. One thread runs it
+//! without locks, so a hot account is the cheapest case. A business rejection is an
+//! [`Outcome`](zledger_types::Outcome); a violated monetary invariant is a panic.
+//!
+//! The state holds no request ids, because the leader admits each key to the log only once, and
+//! no list of open holds, because those are read back from the [`Outbox`]. Its size therefore
+//! depends on the account count alone.
+
+mod accounts;
+mod books;
+mod channel;
+mod ledger;
+mod outbox;
+mod relations;
+mod results;
+mod snapshot;
+
+pub use accounts::FrozenAccounts;
+pub use ledger::{Execution, Ledger, Seal};
+pub use outbox::{MemoryOutbox, Outbox};
+pub use results::{BlockResults, CommandResult};
+pub use snapshot::Snapshot;

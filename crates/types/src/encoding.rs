@@ -14,7 +14,7 @@ use zledger_merkle::{Hash, hash_leaf};
 pub enum Tag {
     Genesis = 1,
     Block = 2,
-    BlockResults = 3,
+    AccountChunk = 3,
     Event = 4,
     BlockHeader = 5,
     Head = 6,

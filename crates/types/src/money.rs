@@ -121,7 +121,7 @@ impl Amount {
     }
 
     /// Returns the number of minor units.
-    pub fn get(self) -> u64 {
+    pub const fn get(self) -> u64 {
         self.0
     }
 }

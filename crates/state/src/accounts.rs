@@ -1,0 +1,219 @@
+//! The account table: copy-on-write pages in opening order, and a hash index over them.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use zledger_types::{Account, AccountId, AccountStatus, Currency};
+
+/// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
+const PAGE_SIZE: usize = 1024;
+/// The index grows one shard at a time, so that a rehash stalls execution only briefly.
+const SHARD_COUNT: usize = 1024;
+
+const CURRENCY_BITS: u32 = 10;
+const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
+const ATTRIBUTE_MASK: u64 = (1 << ATTRIBUTE_BITS) - 1;
+const CURRENCY_MASK: u64 = (1 << CURRENCY_BITS) - 1;
+
+/// The stored form of an account, which is half a cache line.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(32))]
+pub(crate) struct Row {
+    pub id: AccountId,
+    pub available: u64,
+    pub held: u64,
+    /// From the lowest bit: the currency, the status, and the height of the last change.
+    packed: u64,
+}
+
+impl Row {
+    pub fn new(id: AccountId, attributes: u16, changed_height: u64) -> Self {
+        let packed = changed_height << ATTRIBUTE_BITS | u64::from(attributes);
+        Self { id, available: 0, held: 0, packed }
+    }
+
+    /// The currency and status. The attributes of an open account equal its currency's code.
+    pub fn attributes(&self) -> u16 {
+        (self.packed & ATTRIBUTE_MASK) as u16
+    }
+
+    pub fn changed_height(&self) -> u64 {
+        self.packed >> ATTRIBUTE_BITS
+    }
+
+    pub fn currency(&self) -> Currency {
+        Currency::try_from((self.packed & CURRENCY_MASK) as u16).expect("stored from a currency")
+    }
+
+    pub fn status(&self) -> AccountStatus {
+        match self.attributes() >> CURRENCY_BITS {
+            0 => AccountStatus::Open,
+            1 => AccountStatus::Frozen,
+            _ => AccountStatus::Closed,
+        }
+    }
+
+    pub fn set_status(&mut self, status: AccountStatus) {
+        let others = self.packed & (!ATTRIBUTE_MASK | CURRENCY_MASK);
+        self.packed = others | (status as u64) << CURRENCY_BITS;
+    }
+
+    pub fn to_account(self) -> Account {
+        let Self { id, available, held, .. } = self;
+        Account { id, currency: self.currency(), status: self.status(), available, held }
+    }
+}
+
+/// An owned page is written without an atomic operation, unlike one behind `Arc::make_mut`.
+enum Page {
+    Owned(Vec<Row>),
+    Shared(Arc<Vec<Row>>),
+}
+
+impl Page {
+    fn rows(&self) -> &[Row] {
+        match self {
+            Self::Owned(rows) => rows,
+            Self::Shared(rows) => rows,
+        }
+    }
+
+    fn make_owned(&mut self) -> &mut Vec<Row> {
+        if let Self::Shared(rows) = self {
+            *self = Self::Owned(std::mem::take(Arc::make_mut(rows)));
+        }
+        let Self::Owned(rows) = self else { unreachable!("the page was just made owned") };
+        rows
+    }
+
+    fn share(&mut self) -> Arc<Vec<Row>> {
+        let rows = match self {
+            Self::Owned(rows) => Arc::new(std::mem::take(rows)),
+            Self::Shared(rows) => rows.clone(),
+        };
+        *self = Self::Shared(rows.clone());
+        rows
+    }
+}
+
+/// The position of an account in opening order.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RowIndex(u32);
+
+/// All accounts of a region. Accounts are never removed.
+pub(crate) struct Accounts {
+    pages: Vec<Page>,
+    shards: Vec<HashTable<RowIndex>>,
+    /// Randomly seeded, because banks choose the ids. No output depends on it.
+    hasher: foldhash::fast::RandomState,
+    row_count: usize,
+    /// The height of the block in execution, with which changed rows are stamped.
+    height: u64,
+    sealed_height: u64,
+    /// The rows whose stamp is above `sealed_height`.
+    changed: Vec<RowIndex>,
+}
+
+impl Accounts {
+    /// Returns an empty table, with room in the index for `capacity` accounts.
+    pub fn new(sealed_height: u64, capacity: usize) -> Self {
+        Self {
+            pages: Vec::new(),
+            shards: vec![HashTable::with_capacity(capacity / SHARD_COUNT); SHARD_COUNT],
+            hasher: Default::default(),
+            row_count: 0,
+            height: sealed_height,
+            sealed_height,
+            changed: Vec::new(),
+        }
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn begin_block(&mut self, height: u64) {
+        self.height = height;
+    }
+
+    pub fn find(&self, id: AccountId) -> Option<RowIndex> {
+        let hash = self.hasher.hash_one(id.to_bits());
+        self.shards[get_shard_index(hash)].find(hash, |&index| self.get(index).id == id).copied()
+    }
+
+    pub fn get(&self, index: RowIndex) -> &Row {
+        get_row(&self.pages, index)
+    }
+
+    /// Returns the row for writing, and records that it changed.
+    pub fn modify(&mut self, index: RowIndex) -> &mut Row {
+        let position = index.0 as usize;
+        let row = &mut self.pages[position / PAGE_SIZE].make_owned()[position % PAGE_SIZE];
+        if row.changed_height() <= self.sealed_height {
+            self.changed.push(index);
+        }
+        row.packed = self.height << ATTRIBUTE_BITS | row.packed & ATTRIBUTE_MASK;
+        row
+    }
+
+    /// Adds an open, empty account. `id` must be new.
+    pub fn open(&mut self, id: AccountId, currency: Currency) {
+        let index = self.insert(Row::new(id, currency.into(), self.height));
+        self.changed.push(index);
+    }
+
+    /// Adds `row` without recording a change. Its id must be new.
+    pub fn insert(&mut self, row: Row) -> RowIndex {
+        let index = RowIndex(self.row_count.try_into().expect("fewer than 2^32 accounts"));
+        if self.row_count.is_multiple_of(PAGE_SIZE) {
+            self.pages.push(Page::Owned(Vec::with_capacity(PAGE_SIZE)));
+        }
+        self.pages[self.row_count / PAGE_SIZE].make_owned().push(row);
+        self.row_count += 1;
+        let hash = self.hasher.hash_one(row.id.to_bits());
+        let rehash = |&index: &_| self.hasher.hash_one(get_row(&self.pages, index).id.to_bits());
+        self.shards[get_shard_index(hash)].insert_unique(hash, index, rehash);
+        index
+    }
+
+    /// Returns the accounts that changed since the previous seal.
+    pub fn seal(&mut self) -> Vec<Account> {
+        self.sealed_height = self.height;
+        let changed = std::mem::take(&mut self.changed);
+        changed.into_iter().map(|index| self.get(index).to_account()).collect()
+    }
+
+    /// Shares every page. Later writes copy the pages that the result still holds.
+    pub fn freeze(&mut self) -> FrozenAccounts {
+        FrozenAccounts { pages: self.pages.iter_mut().map(Page::share).collect() }
+    }
+}
+
+fn get_row(pages: &[Page], index: RowIndex) -> &Row {
+    let position = index.0 as usize;
+    &pages[position / PAGE_SIZE].rows()[position % PAGE_SIZE]
+}
+
+/// Uses bits that the shard's own table does not: it takes the lowest and the top seven.
+fn get_shard_index(hash: u64) -> usize {
+    (hash >> 40) as usize % SHARD_COUNT
+}
+
+/// All accounts at one height, which another thread can read while execution continues.
+#[derive(Debug)]
+pub struct FrozenAccounts {
+    pages: Vec<Arc<Vec<Row>>>,
+}
+
+impl FrozenAccounts {
+    /// Iterates, in opening order, over the accounts that changed after `height`.
+    pub fn into_changed_since(self, height: u64) -> impl Iterator<Item = Account> + Send {
+        self.into_rows().filter(move |row| row.changed_height() > height).map(Row::to_account)
+    }
+
+    /// Iterates over all rows, and releases each page after its last row.
+    pub(crate) fn into_rows(self) -> impl Iterator<Item = Row> + Send {
+        self.pages.into_iter().flat_map(|page| (0..page.len()).map(move |index| page[index]))
+    }
+}

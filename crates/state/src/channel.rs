@@ -1,0 +1,236 @@
+//! The compensation protocol: a region's side of both channels with one peer region.
+//!
+//! A delivery takes effect only if it starts exactly at the cursor. A duplicate is below the
+//! cursor and a gap is above it, so no retry, old leader or mode change applies anything twice.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::{Frontier, hash_leaf};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    ChannelSummary, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel, PeerView, Refusal,
+    RegionId, Stream, Transfer,
+};
+
+use crate::books::Books;
+use crate::{CommandResult, Outbox};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Channel {
+    region: RegionId,
+    peer: RegionId,
+    pub view: PeerView,
+    flows: BTreeMap<Currency, Flows>,
+    hold_tree: Frontier,
+    outcome_tree: Frontier,
+    open_holds: HoldParcel,
+    open_outcomes: OutcomeParcel,
+    /// The index of the hold parcel that contains sequence number `view.resolved_count`.
+    resolving_index: u64,
+    /// That parcel, once it is closed and has been read back.
+    #[serde(skip)]
+    resolving: Option<HoldParcel>,
+}
+
+impl Channel {
+    pub fn new(region: RegionId, peer: RegionId) -> Self {
+        Self {
+            region,
+            peer,
+            view: PeerView::default(),
+            flows: BTreeMap::new(),
+            hold_tree: Frontier::default(),
+            outcome_tree: Frontier::default(),
+            open_holds: HoldParcel::default(),
+            open_outcomes: OutcomeParcel::default(),
+            resolving_index: 0,
+            resolving: None,
+        }
+    }
+
+    pub fn resolving_index(&self) -> u64 {
+        self.resolving_index
+    }
+
+    pub fn summarize(&self) -> ChannelSummary {
+        ChannelSummary {
+            holds: self.hold_tree.head(),
+            outcomes: self.outcome_tree.head(),
+            sent_count: self.view.sent_count,
+            resolved_count: self.view.resolved_count,
+            decided_count: self.view.decided_count,
+            flows: self.flows.clone(),
+        }
+    }
+
+    /// Numbers a transfer whose money is held, and returns its sequence number.
+    pub fn send(
+        &mut self,
+        transfer: &Transfer,
+        time_ms: u64,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<u64> {
+        let sequence = self.view.sent_count;
+        self.view.sent_count += 1;
+        self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
+        if self.open_holds.transfers.is_empty() {
+            self.open_holds.time_ms = time_ms;
+        }
+        self.view.oldest_held_time_ms.get_or_insert(self.open_holds.time_ms);
+        self.open_holds.transfers.push(transfer.clone());
+        if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
+            self.close_holds(outbox)?;
+        }
+        Ok(sequence)
+    }
+
+    /// Credits or refuses each transfer of the peer's `parcel`.
+    pub fn deliver_holds(
+        &mut self,
+        parcel: &HoldParcel,
+        time_ms: u64,
+        books: &mut Books,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let is_routed = |transfer: &Transfer| {
+            transfer.debit_account.region() == self.peer
+                && transfer.credit_account.region() == self.region
+        };
+        let is_next = parcel.first_sequence == self.view.decided_count
+            && self.is_covered(
+                |peer| peer.sent_count,
+                parcel.first_sequence,
+                parcel.transfers.len(),
+            )
+            && parcel.transfers.iter().all(is_routed);
+        if !is_next {
+            return Ok(CommandResult::Ignored);
+        }
+        let mut refusals = Vec::new();
+        for (offset, transfer) in (0..).zip(&parcel.transfers) {
+            let flows = self.flows.entry(transfer.currency).or_default();
+            match books.credit(transfer, time_ms) {
+                Ok(()) => flows.credited.record(transfer.amount),
+                Err(reason) => {
+                    flows.refused.record(transfer.amount);
+                    refusals.push(Refusal { offset, reason });
+                    let offset = self.open_outcomes.count;
+                    self.open_outcomes.refusals.push(Refusal { offset, reason });
+                }
+            }
+            self.view.decided_count += 1;
+            self.open_outcomes.count += 1;
+            if self.open_outcomes.count as usize == MAX_PARCEL_SIZE {
+                self.close_outcomes(outbox)?;
+            }
+        }
+        self.view.delivered_hold_parcels += 1;
+        Ok(CommandResult::Decided(refusals))
+    }
+
+    /// Releases or refunds each hold that the peer's `parcel` decides.
+    pub fn deliver_outcomes(
+        &mut self,
+        parcel: &OutcomeParcel,
+        books: &mut Books,
+        outbox: &impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let is_next = parcel.first_sequence == self.view.resolved_count
+            && self.is_covered(|peer| peer.decided_count, parcel.first_sequence, parcel.count as _)
+            && parcel.first_sequence + u64::from(parcel.count) <= self.open_holds.first_sequence
+            && parcel.refusals.is_sorted_by(|a, b| a.offset < b.offset)
+            && parcel.refusals.last().is_none_or(|last| last.offset < parcel.count);
+        if !is_next {
+            return Ok(CommandResult::Ignored);
+        }
+        let mut refunded = Vec::with_capacity(parcel.refusals.len());
+        for offset in 0..parcel.count {
+            self.load_resolving(outbox)?;
+            let holds = self.resolving.as_ref().expect("the hold is in a closed parcel");
+            let index = (self.view.resolved_count - holds.first_sequence) as usize;
+            let transfer = &holds.transfers[index];
+            let is_refund = parcel.refusals.get(refunded.len()).is_some_and(|r| r.offset == offset);
+            books.resolve(transfer, is_refund);
+            let flows = self.flows.entry(transfer.currency).or_default();
+            if is_refund {
+                flows.refunded.record(transfer.amount);
+                refunded.push(transfer.clone());
+            } else {
+                flows.released.record(transfer.amount);
+            }
+            self.view.resolved_count += 1;
+            if index + 1 == holds.transfers.len() {
+                (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
+            }
+        }
+        self.load_resolving(outbox)?;
+        let oldest = self.resolving.as_ref().unwrap_or(&self.open_holds);
+        self.view.oldest_held_time_ms = (!oldest.transfers.is_empty()).then_some(oldest.time_ms);
+        self.view.refunded_count += refunded.len() as u64;
+        self.view.delivered_outcome_parcels += 1;
+        Ok(CommandResult::Resolved(refunded))
+    }
+
+    /// Closes both open parcels, so that the trees cover every counter.
+    pub fn seal(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
+        if !self.open_holds.transfers.is_empty() {
+            self.close_holds(outbox)?;
+        }
+        if self.open_outcomes.count > 0 {
+            self.close_outcomes(outbox)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the peer's recorded head vouches for `count` records from `first_sequence`.
+    /// This is what makes every head, with the heads that it recorded, a consistent cut.
+    fn is_covered(
+        &self,
+        get_counter: impl Fn(&ChannelSummary) -> u64,
+        first_sequence: u64,
+        count: usize,
+    ) -> bool {
+        let anchor = self.view.anchor.as_ref().filter(|_| self.view.alarm.is_none());
+        let summary = anchor.and_then(|anchor| anchor.head.channels.get(self.region.index()));
+        (1..=MAX_PARCEL_SIZE).contains(&count)
+            && summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
+    }
+
+    #[inline]
+    fn load_resolving(&mut self, outbox: &impl Outbox) -> io::Result<()> {
+        if self.resolving.is_none() && self.resolving_index < self.hold_tree.size() {
+            let bytes = outbox.read_parcel(self.peer, Stream::Holds, self.resolving_index)?;
+            self.resolving = Some(HoldParcel::decode(&bytes)?);
+        }
+        Ok(())
+    }
+
+    fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
+        let bytes = self.open_holds.encode();
+        self.open_holds.first_sequence = self.view.sent_count;
+        self.open_holds.transfers.clear();
+        self.append_parcel(Stream::Holds, &bytes, outbox)
+    }
+
+    fn close_outcomes(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
+        let next = OutcomeParcel { first_sequence: self.view.decided_count, ..Default::default() };
+        let bytes = std::mem::replace(&mut self.open_outcomes, next).encode();
+        self.append_parcel(Stream::Outcomes, &bytes, outbox)
+    }
+
+    fn append_parcel(
+        &mut self,
+        stream: Stream,
+        parcel: &[u8],
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        let leaf = hash_leaf(parcel);
+        match stream {
+            Stream::Holds => self.hold_tree.push(leaf),
+            Stream::Outcomes => self.outcome_tree.push(leaf),
+        }
+        outbox.append_parcel(self.peer, stream, parcel, leaf)
+    }
+}

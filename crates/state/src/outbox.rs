@@ -1,0 +1,53 @@
+//! Where closed parcels go, so that the state does not grow with the backlog.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use zledger_types::{Hash, RegionId, Stream};
+
+/// The closed parcels of every stream that a region sends.
+pub trait Outbox {
+    /// Appends an encoded parcel whose leaf hash is `leaf`.
+    fn append_parcel(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        parcel: &[u8],
+        leaf: Hash,
+    ) -> io::Result<()>;
+
+    /// Returns the parcel that was appended at `index`.
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
+}
+
+/// An [`Outbox`] for tests.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryOutbox {
+    streams: BTreeMap<(RegionId, Stream), Vec<Bytes>>,
+}
+
+impl MemoryOutbox {
+    /// Returns the encoded parcels of one stream.
+    pub fn get_parcels(&self, peer: RegionId, stream: Stream) -> &[Bytes] {
+        self.streams.get(&(peer, stream)).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Outbox for MemoryOutbox {
+    fn append_parcel(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        parcel: &[u8],
+        _leaf: Hash,
+    ) -> io::Result<()> {
+        self.streams.entry((peer, stream)).or_default().push(Bytes::copy_from_slice(parcel));
+        Ok(())
+    }
+
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let parcel = self.get_parcels(peer, stream).get(index as usize).cloned();
+        parcel.ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} does not exist")))
+    }
+}

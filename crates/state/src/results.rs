@@ -1,0 +1,102 @@
+//! The results of a block, from which its events can be rebuilt without the state.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::{MemoryTree, hash_leaf};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Block, Command, Event, HoldParcel, Outcome, OutcomeParcel, Refusal, RegionId, Transfer,
+};
+
+/// What execution adds to a [`Block`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockResults {
+    /// One per request.
+    pub outcomes: Vec<Outcome>,
+    /// One per command.
+    pub commands: Vec<CommandResult>,
+}
+
+/// The result of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandResult {
+    /// The command was stale, repeated or invalid, and has no event.
+    Ignored,
+    /// A control command was applied.
+    Applied,
+    /// Holds were delivered, and these were refused.
+    Decided(Vec<Refusal>),
+    /// Outcomes were delivered, and these transfers were refunded.
+    Resolved(Vec<Transfer>),
+}
+
+impl BlockResults {
+    /// Calls `visit` with each event of `block`, in order.
+    pub fn visit_events<'a>(&'a self, block: &'a Block, mut visit: impl FnMut(Event<'a>)) {
+        for (request, &outcome) in block.requests.iter().zip(&self.outcomes) {
+            visit(Event::Request { request: Cow::Borrowed(request), outcome });
+        }
+        for pair in block.commands.iter().zip(&self.commands) {
+            match pair {
+                (Command::DeliverHolds(_, parcel), CommandResult::Decided(refusals)) => {
+                    visit_decisions(parcel, refusals, &mut visit);
+                }
+                (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
+                    visit_resolutions(*peer, parcel, refunded, &mut visit);
+                }
+                (Command::Control(control), CommandResult::Applied) => {
+                    visit(Event::Control(Cow::Borrowed(control)));
+                }
+                (_, result) => assert_eq!(result, &CommandResult::Ignored),
+            }
+        }
+    }
+
+    /// Hashes the events of `block`.
+    pub fn build_tree(&self, block: &Block) -> MemoryTree {
+        let (mut leaves, mut buffer) = (Vec::with_capacity(block.requests.len()), Vec::new());
+        self.visit_events(block, |event| {
+            buffer.clear();
+            event.encode_into(&mut buffer);
+            leaves.push(hash_leaf(&buffer));
+        });
+        MemoryTree::from_leaves(leaves)
+    }
+}
+
+fn visit_decisions<'a>(
+    parcel: &'a HoldParcel,
+    refusals: &[Refusal],
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    let mut refusals = refusals.iter().peekable();
+    for (offset, transfer) in (0..).zip(&parcel.transfers) {
+        visit(Event::Decision {
+            sequence: parcel.first_sequence + u64::from(offset),
+            transfer: Cow::Borrowed(transfer),
+            refusal: refusals.next_if(|next| next.offset == offset).map(|next| next.reason),
+        });
+    }
+}
+
+/// Emits one refund per refusal, and one release for each run of credits between them.
+fn visit_resolutions<'a>(
+    destination: RegionId,
+    parcel: &OutcomeParcel,
+    refunded: &'a [Transfer],
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    let create_release = |start: u32, end: u32| {
+        let first_sequence = parcel.first_sequence + u64::from(start);
+        (start < end).then(|| Event::Release { destination, first_sequence, count: end - start })
+    };
+    let mut start = 0;
+    for (&Refusal { offset, reason }, transfer) in parcel.refusals.iter().zip(refunded) {
+        create_release(start, offset).map(&mut *visit);
+        let sequence = parcel.first_sequence + u64::from(offset);
+        visit(Event::Refund { sequence, transfer: Cow::Borrowed(transfer), reason });
+        start = offset + 1;
+    }
+    create_release(start, parcel.count).map(visit);
+}
