@@ -1,0 +1,108 @@
+//! Rate-based congestion control for provisioned links.
+//!
+//! A loss-based controller carries under 1 Mbit/s at a round trip of 250 ms and 1% loss. This one
+//! starts at the configured rate and ignores moderate loss. [`RateEstimator`] chooses the rate, and
+//! this module converts it into the only thing that quinn accepts, a window.
+
+mod estimator;
+mod round;
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+use crate::endpoint::{DATAGRAM_BYTES, KEEP_ALIVE_INTERVAL};
+use estimator::RateEstimator;
+use round::RoundRecorder;
+
+const PACKET_BYTES: u64 = DATAGRAM_BYTES as u64;
+const MIN_WINDOW: u64 = 16 * PACKET_BYTES;
+/// quinn paces at this multiple of window / smoothed round trip.
+const QUINN_PACING_GAIN: f64 = 1.25;
+/// The share of the configured rate that is left after IP and UDP headers.
+const PAYLOAD_SHARE: f64 = 0.98;
+
+pub(crate) struct RateControllerFactory {
+    pub bandwidth_mbit: u32,
+}
+
+impl ControllerFactory for RateControllerFactory {
+    fn build(self: Arc<Self>, now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
+        let bytes_per_second = f64::from(self.bandwidth_mbit) * 125_000.0 * PAYLOAD_SHARE;
+        Box::new(RateController {
+            estimator: RateEstimator::new(bytes_per_second),
+            recorder: RoundRecorder::new(now),
+            smoothed_rtt: Duration::ZERO,
+            in_flight: 0,
+            last_sent: now,
+        })
+    }
+}
+
+#[derive(Clone)]
+struct RateController {
+    estimator: RateEstimator,
+    recorder: RoundRecorder,
+    smoothed_rtt: Duration,
+    /// Exact after each acknowledgement, and an overestimate in between.
+    in_flight: u64,
+    last_sent: Instant,
+}
+
+impl Controller for RateController {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        self.in_flight += bytes;
+        self.last_sent = now;
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.smoothed_rtt = rtt.get();
+        self.estimator.record_rtt(now - sent);
+        if let Some(round) = self.recorder.record_acknowledgement(now, sent, bytes) {
+            self.estimator.record_round(&round);
+        }
+    }
+
+    fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.in_flight = in_flight;
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, _sent: Instant, _: bool, lost_bytes: u64) {
+        self.in_flight = self.in_flight.saturating_sub(lost_bytes);
+        self.recorder.record_loss(now, lost_bytes);
+    }
+
+    fn on_mtu_update(&mut self, _new_mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        let limit = (self.estimator.get_window() as u64).max(MIN_WINDOW);
+        if self.in_flight + MIN_WINDOW <= limit {
+            // At the full window, quinn would send a burst 25% faster than the link, and queue a
+            // fifth of a round trip at the bottleneck. A smaller window makes it pace at the rate.
+            let rate = self.estimator.get_rate();
+            let paced = (rate * self.smoothed_rtt.as_secs_f64() / QUINN_PACING_GAIN) as u64;
+            paced.clamp(self.in_flight + MIN_WINDOW, limit)
+        } else if self.last_sent.elapsed() >= KEEP_ALIVE_INTERVAL / 2 {
+            // If an outage loses a whole window, quinn waits for a timeout that backs off to
+            // seconds. Letting keep-alives through detects the end of the outage at once.
+            limit.max(self.in_flight + 3 * PACKET_BYTES)
+        } else {
+            limit
+        }
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        MIN_WINDOW
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

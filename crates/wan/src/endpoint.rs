@@ -1,0 +1,103 @@
+//! The UDP socket and the QUIC parameters.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::congestion::{BbrConfig, ControllerFactory};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::udp::UdpSocketState;
+use quinn::{ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
+
+use crate::congestion::RateControllerFactory;
+use crate::{Identify, PeerReplica, StartError, WanConfig};
+
+/// Names the protocol and its version. Peers with another version fail the TLS handshake.
+const ALPN: &[u8] = b"zledger-wan/1";
+/// The UDP payload size. It fits a 1,500-byte MTU with room for tunnel headers.
+pub(crate) const DATAGRAM_BYTES: u16 = 1400;
+/// A session or an attempt ends after receiving nothing for this long.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Every connection sends at least this often, so it notices the end of an outage promptly.
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
+/// Absorbs scheduling delays at 1000 Mbit/s. Linux limits it to `net.core.rmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// Small because quinn allocates for each permitted stream, also in attempts that never connect.
+const INITIAL_STREAM_LIMIT: u32 = 256;
+
+/// Everything needed to connect to one remote region.
+pub(crate) struct Peer {
+    pub local_region: u8,
+    pub local_replica: u8,
+    pub region: u8,
+    pub bandwidth_mbit: u32,
+    pub replicas: Vec<PeerReplica>,
+    pub identify: Identify,
+    pub endpoint: Endpoint,
+    pub client_config: ClientConfig,
+    pub server_config: Arc<ServerConfig>,
+}
+
+pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
+    config.client_tls.alpn_protocols = vec![ALPN.to_vec()];
+    config.server_tls.alpn_protocols = vec![ALPN.to_vec()];
+    let client_config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config.client_tls)?));
+    let mut server_config =
+        ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config.server_tls)?));
+    server_config.max_incoming(4096).incoming_buffer_size(64 << 10);
+    let endpoint = create_endpoint(config.listen, server_config.clone())
+        .map_err(|source| StartError::Bind { address: config.listen, source })?;
+
+    let peers = config.peers.into_iter().map(|peer| {
+        let transport = Arc::new(create_transport_config(peer.bandwidth_mbit));
+        let (mut client_config, mut server_config) = (client_config.clone(), server_config.clone());
+        client_config.transport_config(transport.clone());
+        server_config.transport_config(transport);
+        Peer {
+            local_region: config.region,
+            local_replica: config.replica,
+            region: peer.region,
+            bandwidth_mbit: peer.bandwidth_mbit,
+            replicas: peer.replicas,
+            identify: config.identify.clone(),
+            endpoint: endpoint.clone(),
+            client_config,
+            server_config: Arc::new(server_config),
+        }
+    });
+    let peers = peers.collect();
+    Ok((endpoint, peers))
+}
+
+fn create_endpoint(address: SocketAddr, server_config: ServerConfig) -> io::Result<Endpoint> {
+    let socket = UdpSocket::bind(address)?;
+    let state = UdpSocketState::new((&socket).into())?;
+    state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    let runtime = Arc::new(quinn::TokioRuntime);
+    Endpoint::new(EndpointConfig::default(), Some(server_config), socket, runtime)
+}
+
+fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
+    let controller_factory: Arc<dyn ControllerFactory + Send + Sync> = match bandwidth_mbit {
+        0 => Arc::new(BbrConfig::default()),
+        _ => Arc::new(RateControllerFactory { bandwidth_mbit }),
+    };
+    let mut transport = TransportConfig::default();
+    transport
+        .congestion_controller_factory(controller_factory)
+        .initial_mtu(DATAGRAM_BYTES)
+        .min_mtu(DATAGRAM_BYTES)
+        .mtu_discovery_config(None)
+        .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("3 s is a valid idle timeout")))
+        .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(INITIAL_STREAM_LIMIT.into())
+        .datagram_receive_buffer_size(Some(4096))
+        .datagram_send_buffer_size(4096)
+        .send_fairness(false)
+        // Each lane bounds its own bytes. A shared window would let one lane block another.
+        .send_window(u64::MAX);
+    transport
+}

@@ -1,0 +1,86 @@
+//! Decides which of many concurrent attempts becomes the session.
+//!
+//! Both ends dial, repeatedly, so several attempts usually succeed at once. The end with the lower
+//! region index is the *selector*. On every attempt, the other end sends a [`Hello`]. The selector
+//! answers with its own on the attempt that it adopts, and closes the rest.
+
+use bytes::{Buf, BufMut};
+use quinn::{RecvStream, SendStream};
+
+use crate::connections::Connections;
+use crate::error::SessionError;
+
+/// One end's description of itself.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Hello {
+    /// The term in which the sender leads its region.
+    pub term: u64,
+    /// A random value that changes whenever the sender is left without a session. It distinguishes
+    /// a peer that restarted or timed out from a late attempt of the current session's peer.
+    pub epoch: u64,
+    /// The term of the sender's current peer, or 0. It will refuse a lower one.
+    pub minimum_term: u64,
+}
+
+impl Hello {
+    const ENCODED_BYTES: usize = 24;
+
+    pub async fn write(self, mut stream: SendStream) -> Result<(), SessionError> {
+        let mut bytes = Vec::with_capacity(Self::ENCODED_BYTES);
+        for field in [self.term, self.epoch, self.minimum_term] {
+            bytes.put_u64(field);
+        }
+        stream.write_all(&bytes).await?;
+        Ok(stream.finish()?)
+    }
+
+    async fn read(mut stream: RecvStream) -> Result<Self, SessionError> {
+        let bytes = stream.read_to_end(Self::ENCODED_BYTES).await?;
+        if bytes.len() != Self::ENCODED_BYTES {
+            return Err(SessionError::Protocol(format!("a hello has {} bytes", bytes.len())));
+        }
+        let mut bytes = bytes.as_slice();
+        Ok(Self { term: bytes.get_u64(), epoch: bytes.get_u64(), minimum_term: bytes.get_u64() })
+    }
+}
+
+/// An attempt whose remote end has sent its [`Hello`].
+pub(crate) struct Candidate {
+    pub connections: Connections,
+    pub remote: Hello,
+    /// At the selector, the stream on which to confirm the adoption.
+    pub confirmation: Option<SendStream>,
+}
+
+impl Candidate {
+    pub async fn exchange_hellos(
+        connections: Connections,
+        local: Hello,
+        is_selector: bool,
+    ) -> Result<Self, SessionError> {
+        let (confirmation, receive_stream) = if is_selector {
+            let (send_stream, receive_stream) = connections.control.accept_bi().await?;
+            (Some(send_stream), receive_stream)
+        } else {
+            let (send_stream, receive_stream) = connections.control.open_bi().await?;
+            local.write(send_stream).await?;
+            (None, receive_stream)
+        };
+        Ok(Self { connections, remote: Hello::read(receive_stream).await?, confirmation })
+    }
+
+    /// Returns whether this candidate should become the session, given the current one's peer.
+    ///
+    /// Terms are compared only with a live session, so a region that restarts from a lower term
+    /// connects as soon as its previous session has timed out.
+    pub fn is_preferred(&self, local_term: u64, current: Option<Hello>) -> bool {
+        let is_selector = self.confirmation.is_some();
+        if is_selector && local_term < self.remote.minimum_term {
+            return false;
+        }
+        current.is_none_or(|current| {
+            let is_duplicate = is_selector && self.remote.epoch == current.epoch;
+            self.remote.term >= current.term && !is_duplicate
+        })
+    }
+}

@@ -1,0 +1,220 @@
+//! The task that keeps a session with one remote region.
+//!
+//! It alone emits that region's events, which is what orders them across sessions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, timeout};
+
+use crate::connections::Connections;
+use crate::endpoint::Peer;
+use crate::error::SessionError;
+use crate::handshake::{Candidate, Hello};
+use crate::listener::IncomingAttempt;
+use crate::session::{Session, SessionHandle};
+use crate::{EventHandler, Lane, LinkStatistics, WanEvent};
+
+/// Without a session, the last known leader is dialled this often. Attempts overlap, because the
+/// retransmission timer of a single attempt backs off to seconds.
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// All other replicas are dialled at every fourth interval.
+const INTERVALS_PER_SWEEP: u64 = 4;
+/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_ACCEPTED_ATTEMPTS: usize = 256;
+
+#[derive(Debug, Default)]
+struct SharedState {
+    session: Option<SessionHandle>,
+    session_count: u64,
+}
+
+/// The part of a link that other threads use.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LinkHandle(Arc<Mutex<SharedState>>);
+
+impl LinkHandle {
+    pub fn send(&self, lane: Lane, payload: Bytes) {
+        if let Some(session) = &mut self.0.lock().session {
+            session.send(lane, payload);
+        }
+    }
+
+    pub fn get_statistics(&self, region: u8) -> LinkStatistics {
+        let state = self.0.lock();
+        let session = state.session.as_ref().map(SessionHandle::get_statistics);
+        LinkStatistics { region, session_count: state.session_count, session }
+    }
+}
+
+pub(crate) struct Link {
+    peer: Arc<Peer>,
+    handle: LinkHandle,
+    on_event: EventHandler,
+    incoming: mpsc::Receiver<IncomingAttempt>,
+    session: Option<Session>,
+    dialled_attempts: JoinSet<Result<Candidate, SessionError>>,
+    accepted_attempts: JoinSet<Result<Candidate, SessionError>>,
+    /// See [`Hello::epoch`].
+    epoch: u64,
+    elapsed_dial_intervals: u64,
+    last_leader: Option<u8>,
+    /// Keeps a persistent misconfiguration from being logged at every attempt.
+    has_logged_failure: bool,
+}
+
+impl Link {
+    pub fn new(
+        peer: Peer,
+        incoming: mpsc::Receiver<IncomingAttempt>,
+        on_event: EventHandler,
+    ) -> (Self, LinkHandle) {
+        let handle = LinkHandle::default();
+        let link = Self {
+            peer: Arc::new(peer),
+            handle: handle.clone(),
+            on_event,
+            incoming,
+            session: None,
+            dialled_attempts: JoinSet::new(),
+            accepted_attempts: JoinSet::new(),
+            epoch: rand::random(),
+            elapsed_dial_intervals: 0,
+            last_leader: None,
+            has_logged_failure: false,
+        };
+        (link, handle)
+    }
+
+    /// Runs until the last [`Wan`](crate::Wan) handle is dropped.
+    pub async fn run(mut self, mut activation: watch::Receiver<Option<u64>>) {
+        loop {
+            let term = *activation.borrow_and_update();
+            let result = tokio::select! {
+                biased;
+                result = activation.changed() => result,
+                () = self.serve_term(term.unwrap_or(0)), if term.is_some() => continue,
+            };
+            self.reset_link(&SessionError::Deactivated);
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn serve_term(&mut self, term: u64) {
+        let mut dial_timer = tokio::time::interval(DIAL_INTERVAL);
+        dial_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let has_session = self.session.is_some();
+            let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
+            tokio::select! {
+                Some(error) = session => self.reset_link(&error),
+                _ = dial_timer.tick(), if !has_session => self.dial_replicas(term),
+                Some(incoming) = self.incoming.recv() => self.accept_attempt(term, incoming),
+                Some(Ok(result)) = self.dialled_attempts.join_next() => {
+                    self.finish_attempt(term, result);
+                }
+                Some(Ok(result)) = self.accepted_attempts.join_next() => {
+                    self.finish_attempt(term, result);
+                }
+            }
+        }
+    }
+
+    fn dial_replicas(&mut self, term: u64) {
+        let is_sweep = self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
+        self.elapsed_dial_intervals += 1;
+        for replica in 0..self.peer.replicas.len() as u8 {
+            if is_sweep || self.last_leader == Some(replica) {
+                let peer = self.peer.clone();
+                let connect = async move { Connections::dial(&peer, replica).await };
+                self.dialled_attempts.spawn(self.create_attempt(term, connect));
+            }
+        }
+    }
+
+    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
+        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
+            let peer = self.peer.clone();
+            let connect = async move { Connections::accept(&peer, incoming).await };
+            self.accepted_attempts.spawn(self.create_attempt(term, connect));
+        }
+    }
+
+    fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
+        &self,
+        term: u64,
+        connect: F,
+    ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
+        let hello = self.create_hello(term);
+        let is_selector = self.peer.local_region < self.peer.region;
+        let attempt =
+            async move { Candidate::exchange_hellos(connect.await?, hello, is_selector).await };
+        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+    }
+
+    fn create_hello(&self, term: u64) -> Hello {
+        let minimum_term = self.session.as_ref().map_or(0, |session| session.remote.term);
+        Hello { term, epoch: self.epoch, minimum_term }
+    }
+
+    fn finish_attempt(&mut self, term: u64, result: Result<Candidate, SessionError>) {
+        let current = self.session.as_ref().map(|session| session.remote);
+        match result {
+            Ok(candidate) if candidate.is_preferred(term, current) => {
+                self.end_session(&SessionError::Replaced);
+                self.begin_session(term, candidate);
+            }
+            Err(error) if error.needs_attention() && !self.has_logged_failure => {
+                tracing::warn!(region = self.peer.region, %error, "cannot establish a WAN session");
+                self.has_logged_failure = true;
+            }
+            _ => {}
+        }
+    }
+
+    fn begin_session(&mut self, term: u64, candidate: Candidate) {
+        let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
+        let local_replica = self.peer.local_replica;
+        tracing::info!(region, remote_replica, local_replica, term, "WAN session began");
+        let (session, handle) = Session::start(&self.peer, self.create_hello(term), candidate);
+        self.session = Some(session);
+        self.dialled_attempts = JoinSet::new();
+        self.last_leader = Some(remote_replica);
+        self.has_logged_failure = false;
+        {
+            let mut state = self.handle.0.lock();
+            state.session = Some(handle);
+            state.session_count += 1;
+        }
+        (self.on_event)(WanEvent::Connected { region });
+    }
+
+    fn end_session(&mut self, reason: &SessionError) {
+        let Some(session) = self.session.take() else { return };
+        let region = self.peer.region;
+        if reason.needs_attention() {
+            tracing::warn!(region, %reason, "WAN session failed");
+        } else {
+            tracing::info!(region, %reason, "WAN session ended");
+        }
+        self.handle.0.lock().session = None;
+        session.close(reason);
+        (self.on_event)(WanEvent::Disconnected { region });
+    }
+
+    /// Starts a new epoch, without the session and the attempts of the previous one.
+    fn reset_link(&mut self, reason: &SessionError) {
+        self.end_session(reason);
+        self.dialled_attempts = JoinSet::new();
+        self.accepted_attempts = JoinSet::new();
+        self.epoch = rand::random();
+        self.elapsed_dial_intervals = 0;
+    }
+}

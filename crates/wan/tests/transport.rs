@@ -1,0 +1,265 @@
+//! The transport's guarantees, tested through the relay.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{Leader, Network, TIMEOUT};
+use tokio::time::{sleep, timeout};
+use zledger_testbed::relay::LinkConditions;
+use zledger_wan::{Lane, MAX_MESSAGE_BYTES, Wan, WanEvent};
+
+fn create_conditions(rtt_ms: f64, loss_percent: f64) -> LinkConditions {
+    LinkConditions { rtt_ms, loss_percent, bandwidth_mbit: 100.0, ..Default::default() }
+}
+
+fn create_network() -> Network {
+    Network::new(3, create_conditions(20.0, 0.0))
+}
+
+/// Connects replica 1 of each region, both in term 5.
+async fn connect_leaders(network: &Network) -> [Leader; 2] {
+    let mut leaders = [0, 1].map(|region| Leader::start(network.create_config((region, 1)), 5));
+    for leader in &mut leaders {
+        leader.expect_connected().await;
+    }
+    leaders
+}
+
+async fn receive_message(leader: &mut Leader) -> (Lane, Bytes) {
+    match leader.receive_event().await {
+        WanEvent::Message { lane, payload, .. } => (lane, payload),
+        event => panic!("expected a message, got {event:?}"),
+    }
+}
+
+async fn expect_disconnected(leader: &mut Leader) {
+    let event = leader.receive_event().await;
+    assert!(matches!(event, WanEvent::Disconnected { .. }), "got {event:?}");
+}
+
+async fn expect_new_session(leader: &mut Leader) {
+    expect_disconnected(leader).await;
+    leader.expect_connected().await;
+}
+
+async fn expect_no_event(leader: &mut Leader) {
+    let result = timeout(Duration::from_secs(1), leader.receive_event()).await;
+    assert!(result.is_err(), "got {result:?}");
+}
+
+/// Checks that every lane works in both directions, and that nothing else was delivered first.
+async fn exchange_messages(first: &mut Leader, second: &mut Leader) {
+    for lane in Lane::ALL {
+        first.send(lane, "request");
+        assert_eq!(receive_message(second).await, (lane, "request".into()));
+        second.send(lane, "reply");
+        assert_eq!(receive_message(first).await, (lane, "reply".into()));
+    }
+}
+
+#[tokio::test]
+async fn lanes_are_ordered_and_lossless_under_loss() {
+    let mut sizes = vec![0, 1, MAX_MESSAGE_BYTES / 8, 256 << 10];
+    sizes.extend((0..300).map(|index| index * 37 % 5000));
+    let messages: Vec<Bytes> =
+        sizes.iter().enumerate().map(|(index, size)| vec![index as u8; *size].into()).collect();
+    // A configured rate of 0 selects BBR, and 1000 is ten times the link's rate.
+    for bandwidth_mbit in [100, 1000, 0] {
+        let network = Network::new(1, create_conditions(20.0, 5.0));
+        let mut leaders = [0, 1].map(|region| {
+            let mut config = network.create_config((region, 0));
+            config.peers[0].bandwidth_mbit = bandwidth_mbit;
+            Leader::start(config, 1)
+        });
+        for leader in &mut leaders {
+            leader.expect_connected().await;
+            for message in &messages {
+                Lane::ALL.into_iter().for_each(|lane| leader.send(lane, message.clone()));
+                tokio::task::yield_now().await;
+            }
+        }
+        for leader in &mut leaders {
+            let mut received = [const { Vec::new() }; 3];
+            for _ in 0..3 * messages.len() {
+                let (lane, payload) = receive_message(leader).await;
+                received[lane as usize].push(payload);
+            }
+            assert!(received.iter().all(|lane_messages| *lane_messages == messages));
+        }
+    }
+}
+
+#[tokio::test]
+async fn simultaneous_dials_yield_one_session() {
+    let network = Network::new(3, create_conditions(500.0, 0.0));
+    let _follower = Wan::start(network.create_config((1, 0)), |event| panic!("{event:?}")).unwrap();
+    let [mut first, mut second] = connect_leaders(&network).await;
+    exchange_messages(&mut first, &mut second).await;
+    let link = first.wan.get_statistics()[0];
+    assert_eq!((link.region, link.session_count), (1, 1));
+    assert_eq!(link.session.map(|s| (s.remote_replica, s.remote_term)), Some((1, 5)));
+}
+
+#[tokio::test]
+async fn probe_replies_count_at_a_long_round_trip() {
+    let network = Network::new(2, create_conditions(1500.0, 0.0));
+    let [mut first, _second] = connect_leaders(&network).await;
+    match timeout(TIMEOUT, first.events.recv()).await.unwrap().unwrap().1 {
+        WanEvent::ProbeReply { region: 1, round_trip } => assert!(round_trip.as_millis() >= 1500),
+        event => panic!("expected a probe reply, got {event:?}"),
+    }
+}
+
+#[tokio::test]
+async fn background_yields_to_bulk() {
+    let network = create_network();
+    let [first, mut second] = connect_leaders(&network).await;
+    first.send(Lane::Background, vec![0; MAX_MESSAGE_BYTES / 2]);
+    tokio::task::yield_now().await;
+    first.send(Lane::Bulk, vec![0; MAX_MESSAGE_BYTES]);
+    assert_eq!(receive_message(&mut second).await.0, Lane::Bulk);
+    assert_eq!(receive_message(&mut second).await.0, Lane::Background);
+}
+
+#[tokio::test]
+async fn short_outage_keeps_the_session_and_its_messages() {
+    let network = create_network();
+    let [first, mut second] = connect_leaders(&network).await;
+    network.set_cut(true);
+    first.send(Lane::Bulk, vec![7; 2 << 20]);
+    sleep(Duration::from_millis(700)).await;
+    network.set_cut(false);
+    assert!(receive_message(&mut second).await == (Lane::Bulk, vec![7; 2 << 20].into()));
+}
+
+#[tokio::test]
+async fn long_outage_starts_a_new_session_without_old_messages() {
+    let network = create_network();
+    let mut leaders = connect_leaders(&network).await;
+    for cut_directions in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+        for &(from, to) in cut_directions {
+            network.relay.set_cut(from, to, true);
+            leaders[usize::from(from)].send(Lane::Bulk, "sent into the outage");
+        }
+        for leader in &mut leaders {
+            expect_disconnected(leader).await;
+            leader.send(Lane::Control, "sent without a session");
+        }
+        network.set_cut(false);
+        let [first, second] = &mut leaders;
+        first.expect_connected().await;
+        second.expect_connected().await;
+        exchange_messages(first, second).await;
+    }
+}
+
+#[tokio::test]
+async fn higher_term_replaces_the_session_and_the_old_leader_stays_out() {
+    for region in [0, 1] {
+        let network = create_network();
+        let mut leaders = connect_leaders(&network).await;
+        leaders.rotate_left(region.into());
+        let [mut old_leader, mut remote] = leaders;
+        let mut new_leader = Leader::start(network.create_config((region, 2)), 6);
+        new_leader.expect_connected().await;
+        expect_new_session(&mut remote).await;
+        expect_disconnected(&mut old_leader).await;
+        expect_no_event(&mut old_leader).await;
+        exchange_messages(&mut new_leader, &mut remote).await;
+    }
+}
+
+#[tokio::test]
+async fn restarted_leader_connects_in_the_same_or_a_lower_term() {
+    for (region, term) in [(0, 5), (1, 5), (1, 1)] {
+        let network = create_network();
+        let mut leaders = connect_leaders(&network).await;
+        leaders.rotate_left(region.into());
+        let [old_leader, mut remote] = leaders;
+        // The cut hides the shutdown, as a crash would.
+        network.set_cut(true);
+        drop(old_leader);
+        let config = network.create_config((region, 1));
+        let wait_for_port = async {
+            while std::net::UdpSocket::bind(config.listen).is_err() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(TIMEOUT, wait_for_port).await.expect("the socket was not closed");
+        network.set_cut(false);
+        let mut new_leader = Leader::start(config, term);
+        new_leader.expect_connected().await;
+        expect_new_session(&mut remote).await;
+        exchange_messages(&mut new_leader, &mut remote).await;
+    }
+}
+
+#[tokio::test]
+async fn deactivated_endpoint_refuses_sessions() {
+    let network = create_network();
+    let [mut first, mut second] = connect_leaders(&network).await;
+    first.wan.deactivate();
+    expect_disconnected(&mut first).await;
+    expect_disconnected(&mut second).await;
+    expect_no_event(&mut second).await;
+    first.wan.activate(6);
+    first.expect_connected().await;
+    second.expect_connected().await;
+    first.wan.activate(6);
+    exchange_messages(&mut first, &mut second).await;
+}
+
+#[tokio::test]
+async fn refused_message_ends_the_session_instead_of_leaving_a_gap() {
+    let network = create_network();
+    let [mut first, mut second] = connect_leaders(&network).await;
+    let overflow_count = Lane::Control.get_queue_limit() / MAX_MESSAGE_BYTES;
+    for (size, count) in [(MAX_MESSAGE_BYTES + 1, 1), (MAX_MESSAGE_BYTES, overflow_count)] {
+        let payload = Bytes::from(vec![0; size]);
+        (0..count).for_each(|_| first.send(Lane::Control, payload.clone()));
+        first.send(Lane::Control, "after the gap");
+        expect_new_session(&mut first).await;
+        expect_new_session(&mut second).await;
+        exchange_messages(&mut first, &mut second).await;
+    }
+}
+
+#[tokio::test]
+async fn peer_without_the_expected_identity_gets_no_session() {
+    for identity in [None, Some((2, 1)), Some((0, 1)), Some((1, 9))] {
+        let network = create_network();
+        let mut config = network.create_config((0, 1));
+        config.identify = Arc::new(move |_| identity);
+        let mut leader = Leader::start(config, 1);
+        let _remote = Leader::start(network.create_config((1, 1)), 1);
+        expect_no_event(&mut leader).await;
+    }
+}
+
+#[tokio::test]
+async fn certificate_of_another_authority_gets_no_session() {
+    let network = create_network();
+    let mut config = network.create_config((0, 1));
+    config.identify = Arc::new(|_| Some((1, 1)));
+    let mut leader = Leader::start(config, 1);
+    let mut foreign_config = network.create_config((1, 1));
+    let foreign = create_network().create_config((1, 1));
+    foreign_config.client_tls.client_auth_cert_resolver =
+        foreign.client_tls.client_auth_cert_resolver;
+    foreign_config.server_tls.cert_resolver = foreign.server_tls.cert_resolver;
+    let _remote = Leader::start(foreign_config, 1);
+    expect_no_event(&mut leader).await;
+}
+
+#[tokio::test]
+async fn invalid_config_is_refused() {
+    let mut config = create_network().create_config((0, 0));
+    config.peers[0].replicas[0].server_name = "not a name".into();
+    assert_eq!(
+        Wan::start(config, drop).unwrap_err().to_string(),
+        "server_name \"not a name\" is neither a DNS name nor an IP address"
+    );
+}
