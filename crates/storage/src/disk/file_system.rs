@@ -109,6 +109,25 @@ impl File for FileSystemFile {
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.file.set_len(length).map_err(add_context("resize", &self.path))
     }
+
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
+            Err(rustix::io::Errno::OPNOTSUPP) => self.set_length(length),
+            result => result.map_err(|errno| add_context("allocate", &self.path)(errno.into())),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn deallocate(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::FallocateFlags;
+
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => result.map_err(|errno| add_context("deallocate", &self.path)(errno.into())),
+        }
+    }
 }
 
 /// Returns a function that adds `operation` and `path` to an error and keeps its kind.

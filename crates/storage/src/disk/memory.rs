@@ -1,6 +1,7 @@
 //! A deterministic in-memory [`Disk`] that models power loss and I/O errors.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io, mem};
 
@@ -320,5 +321,9 @@ impl File for MemoryFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.run_mutation(length as usize, |inode| inode.resize(length as usize))
+    }
+
+    fn deallocate(&self, range: Range<u64>) -> io::Result<()> {
+        self.write_at(range.start, &vec![0; (range.end - range.start) as usize])
     }
 }

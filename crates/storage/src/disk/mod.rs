@@ -11,6 +11,7 @@ mod memory;
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use file_system::FileSystemDisk;
@@ -57,6 +58,16 @@ pub trait File: Send + Sync + Debug {
 
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Extends the file to `length` with zeros, and reserves the space if the file system can.
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.set_length(length)
+    }
+
+    /// Frees the space of `range` if the file system can. Its contents become unspecified.
+    fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn validate_name(name: &str) -> io::Result<()> {
