@@ -37,3 +37,24 @@ pub const MAX_SINGLE_BODY_BYTES: usize = 16 << 10;
 
 /// The reply header that holds the URL of the region's leader.
 pub const LEADER_HEADER: &str = "zledger-leader";
+
+/// Implements `Display` as the name that a unit variant has in JSON.
+macro_rules! display_as_json_name {
+    ($($name:ty),*) => {$(
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                serde::Serialize::serialize(self, formatter)
+            }
+        }
+    )*};
+}
+
+display_as_json_name!(
+    AccountStatus,
+    LinkMode,
+    OutcomeStatus,
+    ProblemCode,
+    Reason,
+    ReplicaRole,
+    StepKind
+);

@@ -66,21 +66,21 @@ pub enum ProblemCode {
 }
 
 impl ProblemCode {
-    /// Returns the HTTP status code, the serialized name and the title.
-    fn get_properties(self) -> (u16, &'static str, &'static str) {
+    /// Returns the HTTP status code and the title.
+    fn get_properties(self) -> (u16, &'static str) {
         match self {
-            Self::InvalidRequest => (400, "invalid_request", "Invalid request"),
-            Self::WrongRegion => (400, "wrong_region", "Wrong region"),
-            Self::Forbidden => (403, "forbidden", "Forbidden"),
-            Self::NotFound => (404, "not_found", "Not found"),
-            Self::MethodNotAllowed => (405, "method_not_allowed", "Method not allowed"),
-            Self::RequestTimeout => (408, "request_timeout", "Request timeout"),
-            Self::IdConflict => (409, "id_conflict", "Id conflict"),
-            Self::TooLarge => (413, "too_large", "Request too large"),
-            Self::Overloaded => (429, "overloaded", "Overloaded"),
-            Self::Unavailable => (503, "unavailable", "Unavailable"),
-            Self::OutcomeUnknown => (503, "outcome_unknown", "Outcome unknown"),
-            Self::InternalError => (500, "internal_error", "Internal error"),
+            Self::InvalidRequest => (400, "Invalid request"),
+            Self::WrongRegion => (400, "Wrong region"),
+            Self::Forbidden => (403, "Forbidden"),
+            Self::NotFound => (404, "Not found"),
+            Self::MethodNotAllowed => (405, "Method not allowed"),
+            Self::RequestTimeout => (408, "Request timeout"),
+            Self::IdConflict => (409, "Id conflict"),
+            Self::TooLarge => (413, "Request too large"),
+            Self::Overloaded => (429, "Overloaded"),
+            Self::Unavailable => (503, "Unavailable"),
+            Self::OutcomeUnknown => (503, "Outcome unknown"),
+            Self::InternalError => (500, "Internal error"),
         }
     }
 }
@@ -88,8 +88,8 @@ impl ProblemCode {
 impl Problem {
     /// Builds a problem that is about no particular field.
     pub fn new(code: ProblemCode, detail: impl fmt::Display) -> Self {
-        let (status, name, title) = code.get_properties();
-        let type_uri = format!("urn:zledger:problem:{name}");
+        let (status, title) = code.get_properties();
+        let type_uri = format!("urn:zledger:problem:{code}");
         let detail = truncate_text(detail);
         Self {
             type_uri,

@@ -1,1 +1,29 @@
-//! The HTTP API server.
+//! The HTTP API server: HTTP/1.1 and HTTP/2 over mutual TLS, in front of a [`Backend`].
+//!
+//! A request passes through these modules in order:
+//!
+//! 1. `listener` terminates TLS and identifies the client certificate.
+//! 2. `guard` bounds the body size and, through `admission`, the work in flight.
+//! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
+//!    it to ledger types (`validate`).
+//! 4. The backend answers, and `render` converts the answer to a JSON document.
+//!
+//! Every refusal precedes the backend call, so a refused request changes nothing. Validation never
+//! depends on ledger state: whatever does is a recorded outcome.
+
+mod access;
+mod admission;
+mod backend;
+mod decode;
+mod error;
+mod guard;
+mod listener;
+mod metrics;
+mod openapi;
+mod render;
+mod routes;
+mod service;
+mod validate;
+
+pub use backend::{Backend, Reply};
+pub use listener::{Identify, ServeOptions, serve};

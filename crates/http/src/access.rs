@@ -1,0 +1,77 @@
+//! What each role may do.
+
+use zledger_api::{Problem, ProblemCode};
+use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
+
+use crate::error::{Error, Result};
+
+/// An operation that some roles may not perform. Every role may read checkpoints, the
+/// reconciliation report, the status and the metrics, which hold only aggregates.
+#[derive(Clone, Copy)]
+pub(crate) enum Operation {
+    OpenAccount,
+    ChangeAccount,
+    SendTransfer,
+    ChangeSupply,
+    ReadTransfer,
+}
+
+/// Checks the role alone. A bank is further limited by [`can_access_account`] and
+/// [`can_read_transfer`].
+pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<()> {
+    use Principal::{Bank, Operator, Treasury};
+
+    let is_bank = matches!(principal, Bank(_));
+    let (is_permitted, rule) = match operation {
+        Operation::OpenAccount => (is_bank, "only a bank may open an account"),
+        Operation::ChangeAccount => (
+            is_bank || principal == Operator,
+            "only its bank or the operator may freeze, unfreeze or close an account",
+        ),
+        Operation::SendTransfer => (is_bank, "only a bank may send a transfer"),
+        Operation::ChangeSupply => {
+            (principal == Treasury, "only the treasury may issue or redeem money")
+        }
+        Operation::ReadTransfer => {
+            (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")
+        }
+    };
+    if is_permitted {
+        return Ok(());
+    }
+    let detail = format!("{rule}; the credential is {}", format_principal(principal));
+    Err(Error::new(ProblemCode::Forbidden, detail))
+}
+
+/// Depends on the id alone, so that a refusal does not reveal whether the account exists.
+pub(crate) fn can_access_account(principal: Principal, account: AccountId) -> bool {
+    !matches!(principal, Principal::Bank(bank) if bank != account.bank())
+}
+
+/// A receiving bank cannot read a rejected transfer, whose reason describes the payer's account.
+pub(crate) fn can_read_transfer(principal: Principal, record: &TransferRecord) -> bool {
+    let is_rejected = matches!(record.status, Status::Rejected(_));
+    can_access_account(principal, record.transfer.debit_account)
+        || (!is_rejected && can_access_account(principal, record.transfer.credit_account))
+}
+
+/// Returns the sender of a transfer that is read without a `bank` parameter.
+pub(crate) fn get_default_sender(principal: Principal) -> Result<BankId> {
+    match principal {
+        Principal::Bank(bank) => Ok(bank),
+        _ => {
+            let detail = "the sending bank is required unless the credential is a bank's";
+            Err(Problem::new(ProblemCode::InvalidRequest, detail).with_field("bank").into())
+        }
+    }
+}
+
+/// Returns the name of the principal's credential.
+pub(crate) fn format_principal(principal: Principal) -> String {
+    match principal {
+        Principal::Bank(bank) => format!("bank-{bank}"),
+        Principal::Treasury => "treasury".into(),
+        Principal::Operator => "operator".into(),
+        Principal::Auditor => "auditor".into(),
+    }
+}

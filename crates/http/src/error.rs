@@ -1,0 +1,72 @@
+//! Errors, as problem documents.
+
+use std::fmt::Display;
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use zledger_api::{Problem, ProblemCode};
+use zledger_types::ServiceError;
+
+use crate::render::encode_json;
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+/// The reply to a request that has no result.
+#[derive(Debug)]
+pub(crate) struct Error(pub Box<Problem>);
+
+impl Error {
+    pub fn new(code: ProblemCode, detail: impl Display) -> Self {
+        Problem::new(code, detail).into()
+    }
+
+    /// Builds an error about `field`, which has `value`.
+    pub fn for_field(
+        code: ProblemCode,
+        field: &str,
+        value: impl Display,
+        detail: impl Display,
+    ) -> Self {
+        Problem::new(code, detail).with_field(field).with_value(value).into()
+    }
+
+    /// Builds a 400 error about `field`, which has `value`.
+    pub fn for_invalid_field(field: &str, value: impl Display, detail: impl Display) -> Self {
+        Self::for_field(ProblemCode::InvalidRequest, field, value, detail)
+    }
+}
+
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Self {
+        Self(Box::new(problem))
+    }
+}
+
+impl From<ServiceError> for Error {
+    fn from(error: ServiceError) -> Self {
+        let code = match error {
+            ServiceError::Unavailable(_) => ProblemCode::Unavailable,
+            ServiceError::UnknownOutcome(_) => ProblemCode::OutcomeUnknown,
+            ServiceError::Overloaded(_) => ProblemCode::Overloaded,
+            ServiceError::NotFound(_) => ProblemCode::NotFound,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let mut response = encode_json(&self.0);
+        *response.status_mut() =
+            StatusCode::from_u16(self.0.status).expect("every problem code has a valid status");
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        // A 503 has no `Retry-After`, because the client should try another replica immediately.
+        if self.0.code == ProblemCode::Overloaded {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

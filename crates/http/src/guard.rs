@@ -1,0 +1,147 @@
+//! The middleware around every route: limits on the way in, metrics and headers on the way out.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::{Body, HttpBody},
+    extract::{MatchedPath, Request, State},
+    http::{header, request::Parts},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use tokio::time::{Instant, timeout};
+use zledger_api::{LEADER_HEADER, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES, ProblemCode};
+use zledger_types::Principal;
+
+use crate::{
+    Backend,
+    admission::{FairPool, Permit},
+    error::{Error, Result},
+    service::Service,
+};
+
+/// The capacity for requests that hold no list of items.
+pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
+/// The capacity for the others, in body bytes: about 400,000 transfers.
+const BATCH_CAPACITY_BYTES: usize = 64 << 20;
+const MIN_BATCH_COST_BYTES: usize = 4 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Separate pools, so that a bank's batches cannot starve its own single requests.
+pub(crate) struct Pools {
+    single: Arc<FairPool<Principal>>,
+    batch: Arc<FairPool<Principal>>,
+}
+
+impl Pools {
+    pub fn new() -> Self {
+        Self {
+            single: FairPool::new(SINGLE_CAPACITY_REQUESTS),
+            batch: FairPool::new(BATCH_CAPACITY_BYTES),
+        }
+    }
+}
+
+pub(crate) async fn guard_request<B: Backend>(
+    State(service): State<Arc<Service<B>>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let start_time = Instant::now();
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
+    let (parts, mut body) = request.into_parts();
+    let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
+        Ok((permit, bytes)) => {
+            let response = next.run(Request::from_parts(parts, bytes.into())).await;
+            attach_permit(response, permit).await
+        }
+        Err(error) => {
+            discard_body(&parts, body);
+            error.into_response()
+        }
+    };
+    if let Some(leader_url) = service.get_leader_header() {
+        response.headers_mut().insert(LEADER_HEADER, leader_url);
+    }
+    service.metrics.record_request(route, response.status(), start_time.elapsed());
+    response
+}
+
+/// Reserves capacity for the request, and only then reads its body.
+async fn admit_request(
+    pools: &Pools,
+    route: &str,
+    parts: &Parts,
+    body: &mut Body,
+) -> Result<(Permit<Principal>, Bytes)> {
+    let &principal = parts.extensions.get::<Principal>().ok_or_else(|| {
+        let detail = "the client certificate names no bank, treasury, operator or auditor";
+        Error::new(ProblemCode::Forbidden, detail)
+    })?;
+    let is_batch = matches!(route.rsplit('/').next(), Some("batch" | "bulk" | "lookup"));
+    let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };
+    let length = body.size_hint().exact().unwrap_or(limit as u64);
+    if length > limit as u64 {
+        let detail = format!("the body exceeds this route's limit of {limit} bytes");
+        return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
+    }
+    let permit = match is_batch {
+        true => pools.batch.try_acquire(principal, (length as usize).max(MIN_BATCH_COST_BYTES)),
+        false => pools.single.try_acquire(principal, 1),
+    };
+    let permit = permit.ok_or_else(|| {
+        Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
+    })?;
+    Ok((permit, read_body(body, limit).await?))
+}
+
+async fn read_body(body: &mut Body, limit: usize) -> Result<Bytes> {
+    match timeout(BODY_TIMEOUT, Limited::new(body, limit).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            let detail = format!("the body exceeds this route's limit of {limit} bytes");
+            Err(Error::new(ProblemCode::TooLarge, detail))
+        }
+        Ok(Err(error)) => {
+            Err(Error::new(ProblemCode::InvalidRequest, format!("cannot read the body: {error}")))
+        }
+        Err(_) => {
+            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+            Err(Error::new(ProblemCode::RequestTimeout, detail))
+        }
+    }
+}
+
+/// Reads the rest of a refused body in the background. Otherwise the connection or stream is
+/// reset, and a client that is still writing sees that in place of the problem document.
+fn discard_body(parts: &Parts, mut body: Body) {
+    // With `Expect: 100-continue`, reading would ask the client to send the body.
+    if !body.is_end_stream() && !parts.headers.contains_key(header::EXPECT) {
+        tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+            while let Some(Ok(_)) = body.frame().await {}
+        }));
+    }
+}
+
+/// Keeps `permit` until the reply is written, so that replies which a client does not read count
+/// against its share.
+async fn attach_permit(response: Response, permit: Permit<Principal>) -> Response {
+    struct ReplyBuffer {
+        bytes: Bytes,
+        _permit: Permit<Principal>,
+    }
+
+    impl AsRef<[u8]> for ReplyBuffer {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    let (parts, body) = response.into_parts();
+    let bytes = body.collect().await.expect("handlers return in-memory bodies").to_bytes();
+    Response::from_parts(parts, Bytes::from_owner(ReplyBuffer { bytes, _permit: permit }).into())
+}

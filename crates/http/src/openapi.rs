@@ -1,0 +1,74 @@
+//! The OpenAPI description, generated from the handlers and documents.
+
+use utoipa::{
+    Modify, OpenApi,
+    openapi::{self, Content, Ref, ResponseBuilder, security::SecurityScheme},
+};
+use zledger_api as api;
+
+use crate::routes::{accounts, checkpoints, monitoring, supply, transfers};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "zledger",
+        description = "A settlement ledger across regions. A recorded outcome, a rejection too, is \
+                       HTTP 200. Resending a write with the same id is always safe."
+    ),
+    paths(
+        accounts::open_account,
+        accounts::open_accounts,
+        accounts::lookup_accounts,
+        accounts::get_account,
+        accounts::freeze_account,
+        accounts::unfreeze_account,
+        accounts::close_account,
+        supply::issue_money,
+        supply::issue_batch,
+        supply::issue_bulk,
+        supply::redeem_money,
+        transfers::send_transfer,
+        transfers::send_transfers,
+        transfers::lookup_transfers,
+        transfers::get_transfer,
+        transfers::get_proof,
+        checkpoints::get_latest_checkpoint,
+        checkpoints::get_checkpoint,
+        checkpoints::get_reconciliation,
+        monitoring::get_status,
+        monitoring::get_metrics,
+        monitoring::check_health,
+        monitoring::check_readiness,
+        monitoring::get_openapi,
+    ),
+    components(schemas(api::Problem, api::ReceiptMode)),
+    security(("mutual_tls" = [])),
+    modifiers(&CommonParts)
+)]
+pub(crate) struct Description;
+
+/// Adds what all operations share: the security scheme and the error reply.
+struct CommonParts;
+
+impl Modify for CommonParts {
+    fn modify(&self, description: &mut openapi::OpenApi) {
+        let scheme = SecurityScheme::MutualTls {
+            description: Some("The client certificate determines the role.".into()),
+            deprecated: None,
+            extensions: None,
+        };
+        description.components.get_or_insert_default().add_security_scheme("mutual_tls", scheme);
+        let problem = ResponseBuilder::new()
+            .description("An RFC 9457 problem document; `code` identifies the cause.")
+            .content(
+                "application/problem+json",
+                Content::new(Some(Ref::from_schema_name("Problem"))),
+            )
+            .build();
+        for item in description.paths.paths.values_mut() {
+            for operation in item.get.iter_mut().chain(&mut item.post) {
+                operation.responses.responses.insert("default".into(), problem.clone().into());
+            }
+        }
+    }
+}

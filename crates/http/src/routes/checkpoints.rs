@@ -1,0 +1,55 @@
+//! Global checkpoints and the reconciliation report.
+
+use axum::{extract::State, response::Response};
+use zledger_api as api;
+
+use super::Shared;
+use crate::{
+    Backend,
+    decode::{PathParameter, Query},
+    error::{Error, Result},
+    render::encode_json,
+};
+
+/// Reads the latest checkpoint that this region knows.
+#[utoipa::path(
+    get, path = "/v1/checkpoints/latest",
+    responses((status = OK, description = "The checkpoint", body = api::Checkpoint))
+)]
+pub(crate) async fn get_latest_checkpoint<B: Backend>(
+    State(service): Shared<B>,
+    _: Query,
+) -> Result<Response> {
+    let checkpoint = service.backend.read_checkpoint(None).await?;
+    Ok(encode_json(&service.renderer.render_checkpoint(checkpoint)?))
+}
+
+/// Reads a checkpoint by its number, from 1.
+#[utoipa::path(
+    get, path = "/v1/checkpoints/{number}", params(("number" = u64, Path)),
+    responses((status = OK, description = "The checkpoint", body = api::Checkpoint))
+)]
+pub(crate) async fn get_checkpoint<B: Backend>(
+    State(service): Shared<B>,
+    PathParameter(text): PathParameter,
+    _: Query,
+) -> Result<Response> {
+    let number = text.parse().map_err(|_| {
+        Error::for_invalid_field("number", &text, "expected a checkpoint number or \"latest\"")
+    })?;
+    let checkpoint = service.backend.read_checkpoint(Some(number)).await?;
+    Ok(encode_json(&service.renderer.render_checkpoint(checkpoint)?))
+}
+
+/// Reports every cross-region flow and the conservation totals, as of the latest checkpoint.
+#[utoipa::path(
+    get, path = "/v1/reconciliation",
+    responses((status = OK, description = "The report", body = api::Reconciliation))
+)]
+pub(crate) async fn get_reconciliation<B: Backend>(
+    State(service): Shared<B>,
+    _: Query,
+) -> Result<Response> {
+    let checkpoint = service.backend.read_checkpoint(None).await?;
+    Ok(encode_json(&service.renderer.render_reconciliation(&checkpoint)?))
+}

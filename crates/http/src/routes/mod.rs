@@ -1,0 +1,79 @@
+//! The routes. Each handler's documentation is also its OpenAPI description.
+
+pub(crate) mod accounts;
+pub(crate) mod checkpoints;
+pub(crate) mod monitoring;
+pub(crate) mod supply;
+pub(crate) mod transfers;
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::{DefaultBodyLimit, State},
+    http::{Method, Uri},
+    middleware,
+    routing::{get, post},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zledger_api::{ProblemCode, ReceiptMode};
+use zledger_types::Principal;
+
+use crate::{Backend, error::Error, guard::guard_request, service::Service};
+
+type Shared<B> = State<Arc<Service<B>>>;
+type Caller = Extension<Principal>;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct BatchQuery {
+    /// Where the reply holds its receipts.
+    #[serde(default)]
+    receipts: ReceiptMode,
+}
+
+pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
+    Router::new()
+        .route("/v1/accounts", post(accounts::open_account))
+        .route("/v1/accounts/batch", post(accounts::open_accounts))
+        .route("/v1/accounts/lookup", post(accounts::lookup_accounts))
+        .route("/v1/accounts/{id}", get(accounts::get_account))
+        .route("/v1/accounts/{id}/freeze", post(accounts::freeze_account))
+        .route("/v1/accounts/{id}/unfreeze", post(accounts::unfreeze_account))
+        .route("/v1/accounts/{id}/close", post(accounts::close_account))
+        .route("/v1/issuances", post(supply::issue_money))
+        .route("/v1/issuances/batch", post(supply::issue_batch))
+        .route("/v1/issuances/bulk", post(supply::issue_bulk))
+        .route("/v1/redemptions", post(supply::redeem_money))
+        .route("/v1/transfers", post(transfers::send_transfer))
+        .route("/v1/transfers/batch", post(transfers::send_transfers))
+        .route("/v1/transfers/lookup", post(transfers::lookup_transfers))
+        .route("/v1/transfers/{id}", get(transfers::get_transfer))
+        .route("/v1/transfers/{id}/proof", get(transfers::get_proof))
+        .route("/v1/checkpoints/latest", get(checkpoints::get_latest_checkpoint))
+        .route("/v1/checkpoints/{number}", get(checkpoints::get_checkpoint))
+        .route("/v1/reconciliation", get(checkpoints::get_reconciliation))
+        .route("/v1/status", get(monitoring::get_status))
+        .route("/metrics", get(monitoring::get_metrics))
+        .route("/healthz", get(monitoring::check_health))
+        .route("/readyz", get(monitoring::check_readiness))
+        .route("/openapi.json", get(monitoring::get_openapi))
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_method)
+        // The guard applies each route's own limit.
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::from_fn_with_state(service.clone(), guard_request::<B>))
+        .with_state(service)
+}
+
+async fn refuse_route(uri: Uri) -> Error {
+    let detail = "no such route; /openapi.json lists the routes";
+    Error::for_field(ProblemCode::NotFound, "path", uri.path(), detail)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> Error {
+    let detail = format!("{} does not accept this method; see the Allow header", uri.path());
+    Error::for_field(ProblemCode::MethodNotAllowed, "method", method, detail)
+}

@@ -1,0 +1,69 @@
+//! Routes that describe this replica. They work without a quorum.
+
+use std::sync::LazyLock;
+
+use axum::{
+    extract::State,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
+use utoipa::OpenApi;
+use zledger_api::{self as api, ProblemCode};
+
+use super::Shared;
+use crate::{
+    Backend,
+    decode::Query,
+    error::{Error, Result},
+    metrics,
+    openapi::Description,
+    render::encode_json,
+};
+
+/// Reads this replica's own state.
+#[utoipa::path(
+    get, path = "/v1/status",
+    responses((status = OK, description = "The status", body = api::Status))
+)]
+pub(crate) async fn get_status<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
+    encode_json(&service.get_status())
+}
+
+/// Reads this replica's metrics.
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = OK, description = "OpenMetrics text", content_type = "application/openmetrics-text"))
+)]
+pub(crate) async fn get_metrics<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
+    let text = service.metrics.encode_text(&service.get_status());
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+}
+
+/// Succeeds while the process serves requests.
+#[utoipa::path(get, path = "/healthz", responses((status = OK, description = "It is running")))]
+pub(crate) async fn check_health(_: Query) -> Response {
+    encode_json(&json!({"status": "ok"}))
+}
+
+/// Succeeds if the replica is caught up and knows a leader.
+#[utoipa::path(get, path = "/readyz", responses((status = OK, description = "It is ready")))]
+pub(crate) async fn check_readiness<B: Backend>(
+    State(service): Shared<B>,
+    _: Query,
+) -> Result<Response> {
+    match service.backend.get_status().waiting_for {
+        None => Ok(encode_json(&json!({"status": "ready"}))),
+        Some(cause) => Err(Error::new(ProblemCode::Unavailable, format!("waiting for {cause}"))),
+    }
+}
+
+/// Reads this description.
+#[utoipa::path(
+    get, path = "/openapi.json",
+    responses((status = OK, description = "The OpenAPI document", content_type = "application/json"))
+)]
+pub(crate) async fn get_openapi(_: Query) -> Response {
+    static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(Description::openapi);
+    encode_json(&*DOCUMENT)
+}

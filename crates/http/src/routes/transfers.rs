@@ -1,0 +1,158 @@
+//! Transfers and their proofs.
+//!
+//! A transfer that the caller may not read gets the same reply as one that does not exist.
+
+use axum::{Extension, extract::State, response::Response};
+use bytes::Bytes;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, Uuid};
+use zledger_types::{BankId, Principal, TransferId, TransferRecord};
+
+use super::{BatchQuery, Caller, Shared};
+use crate::{
+    Backend,
+    access::{Operation, can_read_transfer, check_role},
+    decode::{PathParameter, Query},
+    error::{Error, Result},
+    render::encode_json,
+    validate::{Validator, validate_list},
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct TransferQuery {
+    /// The sending bank. Defaults to the caller.
+    bank: Option<u16>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct ProofQuery {
+    /// The sending bank. Defaults to the caller.
+    bank: Option<u16>,
+    /// The checkpoint to prove against. Defaults to the latest.
+    checkpoint: Option<u64>,
+}
+
+/// Sends a transfer. A resend returns its current status with its original position.
+#[utoipa::path(
+    post, path = "/v1/transfers", request_body = api::TransferRequest,
+    responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
+)]
+pub(crate) async fn send_transfer<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    _: Query,
+    body: Bytes,
+) -> Result<Response> {
+    check_role(principal, Operation::SendTransfer)?;
+    service.handle_write(principal, body, Validator::validate_transfer).await
+}
+
+/// Sends up to 8,192 independent transfers, which are applied in order.
+#[utoipa::path(
+    post, path = "/v1/transfers/batch", params(BatchQuery),
+    request_body = Batch<api::TransferRequest>,
+    responses((status = OK, description = "Each item's result", body = BatchReply<String>))
+)]
+pub(crate) async fn send_transfers<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    Query(query): Query<BatchQuery>,
+    body: Bytes,
+) -> Result<Response> {
+    check_role(principal, Operation::SendTransfer)?;
+    service.handle_batch(principal, body, query.receipts, Validator::validate_transfer).await
+}
+
+/// Reads the current status of up to 8,192 transfers of one sender, without receipts.
+#[utoipa::path(
+    post, path = "/v1/transfers/lookup", request_body = api::TransferLookup,
+    responses((status = OK, description = "The transfers", body = LookupReply<api::Transfer>))
+)]
+pub(crate) async fn lookup_transfers<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    _: Query,
+    body: Bytes,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadTransfer)?;
+    let validate = |validator: &Validator, lookup: api::TransferLookup| {
+        let sender = validator.resolve_sender(lookup.bank)?;
+        Ok((sender, validate_list("ids", lookup.ids, |id| Ok(id.into()))?))
+    };
+    let (sender, ids) = service.parse_body(principal, body, validate).await?;
+    let records = service.backend.read_transfers(sender, ids).await?;
+    service
+        .render_reply(records.len(), move |renderer| {
+            let results = records.into_iter().map(|record| {
+                let record = record.filter(|record| can_read_transfer(principal, record))?;
+                Some(renderer.render_transfer(&record, None))
+            });
+            Ok(LookupReply { results: results.collect() })
+        })
+        .await
+}
+
+/// Reads a transfer that this region sent or received, with its current status and its receipt.
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}", params(("id" = Uuid, Path), TransferQuery),
+    responses((status = OK, description = "The transfer", body = api::Transfer))
+)]
+pub(crate) async fn get_transfer<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    PathParameter(id): PathParameter,
+    Query(query): Query<TransferQuery>,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadTransfer)?;
+    let id = parse_transfer_id(&id)?;
+    let sender = service.create_validator(principal).resolve_sender(query.bank)?;
+    let record = read_transfer(&*service.backend, principal, sender, id).await?;
+    let receipt = service.backend.create_receipt(record.position).await?;
+    Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
+}
+
+/// Proves each of a transfer's events that a checkpoint covers.
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}/proof", params(("id" = Uuid, Path), ProofQuery),
+    responses((status = OK, description = "The proof", body = api::Proof))
+)]
+pub(crate) async fn get_proof<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    PathParameter(id): PathParameter,
+    Query(query): Query<ProofQuery>,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadTransfer)?;
+    let id = parse_transfer_id(&id)?;
+    let sender = service.create_validator(principal).resolve_sender(query.bank)?;
+    // This check comes first, because even an error of the prover can reveal that the id exists.
+    if matches!(principal, Principal::Bank(bank) if bank != sender) {
+        read_transfer(&*service.backend, principal, sender, id).await?;
+    }
+    let proof = service.backend.prove_transfer(sender, id, query.checkpoint).await?;
+    Ok(encode_json(&service.renderer.render_proof(&proof)?))
+}
+
+async fn read_transfer(
+    backend: &impl Backend,
+    principal: Principal,
+    sender: BankId,
+    id: TransferId,
+) -> Result<TransferRecord> {
+    let record = backend.read_transfers(sender, vec![id]).await?.pop().flatten();
+    record.filter(|record| can_read_transfer(principal, record)).ok_or_else(|| {
+        let detail = format!("this region has no such transfer from bank {sender}");
+        Error::for_field(ProblemCode::NotFound, "id", id, detail)
+    })
+}
+
+fn parse_transfer_id(text: &str) -> Result<TransferId> {
+    let result = text.parse::<Uuid>().map(TransferId::from);
+    result
+        .map_err(|error| Error::for_invalid_field("id", text, format!("expected a UUID: {error}")))
+}

@@ -1,0 +1,165 @@
+//! The state that handlers share, and the steps common to all writes.
+
+use std::{fmt::Display, sync::Arc};
+
+use axum::{http::HeaderValue, response::Response};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::Semaphore;
+use zledger_api::{self as api, ProblemCode};
+use zledger_types::{Genesis, Principal, ReceiptMode, RegionId, Request};
+
+use crate::{
+    Backend,
+    decode::decode_json,
+    error::{Error, Result},
+    guard::Pools,
+    metrics::Metrics,
+    render::{Renderer, encode_json},
+    validate::{ValidateWrite, Validator, validate_list},
+};
+
+/// Work on more items than this leaves the async worker threads.
+const MAX_INLINE_ITEMS: usize = 32;
+/// The size of one transfer in JSON, to estimate the number of items in a body.
+const TYPICAL_ITEM_BYTES: usize = 150;
+/// The number of threads that may parse or render batches at once.
+const MAX_BLOCKING_THREADS: usize = 4;
+
+pub(crate) struct Service<B> {
+    pub backend: Arc<B>,
+    pub region: RegionId,
+    pub api_urls: Vec<String>,
+    pub renderer: Renderer,
+    pub pools: Pools,
+    pub metrics: Metrics,
+    genesis: Arc<Genesis>,
+    leader_headers: Vec<Option<HeaderValue>>,
+    blocking_threads: Arc<Semaphore>,
+}
+
+impl<B: Backend> Service<B> {
+    pub fn new(backend: Arc<B>, genesis: Arc<Genesis>, api_urls: Vec<String>) -> Self {
+        let region = backend.get_status().region;
+        Self {
+            backend,
+            region,
+            leader_headers: api_urls.iter().map(|url| url.parse().ok()).collect(),
+            api_urls,
+            renderer: Renderer { genesis: genesis.clone(), region },
+            pools: Pools::new(),
+            metrics: Metrics::new(),
+            genesis,
+            blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
+        }
+    }
+
+    pub fn get_leader_header(&self) -> Option<HeaderValue> {
+        self.leader_headers.get(usize::from(self.backend.get_leader()?))?.clone()
+    }
+
+    pub fn get_status(&self) -> api::Status {
+        self.renderer.render_status(self.backend.get_status(), &self.api_urls)
+    }
+
+    pub fn create_validator(&self, principal: Principal) -> Validator {
+        Validator { genesis: self.genesis.clone(), region: self.region, principal }
+    }
+
+    /// Handles a body that holds one write.
+    pub async fn handle_write<Document, Id>(
+        &self,
+        principal: Principal,
+        body: Bytes,
+        validate: ValidateWrite<Document, Id>,
+    ) -> Result<Response>
+    where
+        Document: DeserializeOwned + 'static,
+        Id: Display + Serialize + Send + 'static,
+    {
+        let (id, request) = self.parse_body(principal, body, validate).await?;
+        self.submit_request(id, request).await
+    }
+
+    /// Handles a body that holds a batch of writes.
+    pub async fn handle_batch<Document, Id>(
+        &self,
+        principal: Principal,
+        body: Bytes,
+        mode: api::ReceiptMode,
+        validate: ValidateWrite<Document, Id>,
+    ) -> Result<Response>
+    where
+        Document: DeserializeOwned + 'static,
+        Id: Display + Serialize + Send + 'static,
+    {
+        let validate_batch = move |validator: &Validator, batch: api::Batch<Document>| {
+            let items = validate_list("items", batch.items, |item| validate(validator, item))?;
+            Ok(items.into_iter().unzip())
+        };
+        let (ids, requests): (Vec<_>, _) = self.parse_body(principal, body, validate_batch).await?;
+        let mode = match mode {
+            api::ReceiptMode::Individual => ReceiptMode::Individual,
+            api::ReceiptMode::Shared => ReceiptMode::Shared,
+        };
+        let acknowledgement = self.backend.submit(requests, mode).await?;
+        self.render_reply(ids.len(), move |renderer| {
+            Ok(renderer.render_batch(ids, &acknowledgement, mode))
+        })
+        .await
+    }
+
+    /// Submits one valid write, and replies with its outcome under `id`.
+    pub async fn submit_request<Id: Display + Serialize + Send + 'static>(
+        &self,
+        id: Id,
+        request: Request,
+    ) -> Result<Response> {
+        let (item_count, mode) = (request.get_weight(), ReceiptMode::Individual);
+        let acknowledgement = self.backend.submit(vec![request], mode).await?;
+        self.render_reply(item_count, move |renderer| {
+            renderer.render_result(id, &acknowledgement, 0, mode).into_result().map_err(Error)
+        })
+        .await
+    }
+
+    /// Decodes and validates a body of any size.
+    pub async fn parse_body<Document: DeserializeOwned, Output: Send + 'static>(
+        &self,
+        principal: Principal,
+        body: Bytes,
+        validate: impl FnOnce(&Validator, Document) -> Result<Output> + Send + 'static,
+    ) -> Result<Output> {
+        let validator = self.create_validator(principal);
+        let item_count = body.len() / TYPICAL_ITEM_BYTES;
+        self.run_job(item_count, move || validate(&validator, decode_json(&body)?)).await
+    }
+
+    /// Renders and encodes a document with `item_count` items.
+    pub async fn render_reply<Document: Serialize>(
+        &self,
+        item_count: usize,
+        render: impl FnOnce(&Renderer) -> Result<Document> + Send + 'static,
+    ) -> Result<Response> {
+        let renderer = self.renderer.clone();
+        self.run_job(item_count, move || Ok(encode_json(&render(&renderer)?))).await
+    }
+
+    /// Runs a large job on a blocking thread. A full batch takes milliseconds, for which it would
+    /// otherwise delay every request that shares its worker thread.
+    async fn run_job<Output: Send + 'static>(
+        &self,
+        item_count: usize,
+        job: impl FnOnce() -> Result<Output> + Send + 'static,
+    ) -> Result<Output> {
+        if item_count <= MAX_INLINE_ITEMS {
+            return job();
+        }
+        let permit = self.blocking_threads.clone().acquire_owned().await.expect("never closed");
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            job()
+        });
+        task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?
+    }
+}
