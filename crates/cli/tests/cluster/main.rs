@@ -1,0 +1,14 @@
+//! End-to-end tests on real replica processes, through the public API and the `zledger` command.
+//!
+//! Amounts are in yen, which has no decimals, so a number in a test is a count of minor units.
+//! Tests poll for conditions under a generous timeout and assert nothing about speed.
+
+mod amounts;
+mod checkpoints;
+mod dev_command;
+mod failover;
+mod holds;
+mod hot_account;
+mod idempotency;
+mod support;
+mod walk_through;

@@ -1,0 +1,93 @@
+//! A cluster in a temporary directory, supervised by the test process.
+
+use std::ops::Deref;
+
+use tempfile::TempDir;
+use tokio::sync::SemaphorePermit;
+use zledger_testbed::{Cluster, ClusterOptions, Controller, ReplicaName, Topology};
+
+use super::{BINARY, Ledger, TIMEOUT, print_logs_on_panic, reserve_processes};
+
+/// Banks 1 and 2 exist in every cluster. A bank can hold accounts in any region.
+const BANKS_PER_REGION: u16 = 2;
+
+/// Dereferences to the [`Ledger`] that the cluster serves.
+pub struct TestCluster {
+    pub controller: Controller,
+    pub topology: Topology,
+    ledger: Ledger,
+    _cluster: Cluster,
+    directory: TempDir,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl TestCluster {
+    pub async fn start(regions: &[&str], replica_count: u8) -> Self {
+        Self::start_with_options(regions, replica_count, |_| {}).await
+    }
+
+    pub async fn start_with_options(
+        regions: &[&str],
+        replica_count: u8,
+        customize: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
+        let topology = Topology::new(regions, replica_count, BANKS_PER_REGION);
+        let permit = reserve_processes(topology.list_replicas().len()).await;
+        let directory = tempfile::tempdir().unwrap();
+        let mut options = ClusterOptions::new(directory.path(), BINARY, topology.clone());
+        // Repeated faults would otherwise lengthen the hold-down to minutes.
+        options.link_settings.max_hold_down_ms = options.link_settings.hold_down_ms;
+        customize(&mut options);
+        let cluster = Cluster::start(options).await.unwrap();
+        let (controller, ledger) =
+            (cluster.get_controller(), Ledger::new(cluster.get_cluster_file()));
+        Self { controller, topology, ledger, _cluster: cluster, directory, _permit: permit }
+    }
+
+    /// Kills the leader of `region`, waits until another replica leads, and brings the first back.
+    pub async fn replace_leader(&self, region: &str) {
+        let leader = self.wait_for_leader(region, None).await;
+        self.controller.kill(&leader).await.unwrap();
+        self.wait_for_leader(region, Some(&leader)).await;
+        self.restart_replicas(&[leader]).await;
+    }
+
+    pub async fn kill_replicas(&self, replicas: &[ReplicaName]) {
+        for replica in replicas {
+            self.controller.kill(replica).await.unwrap();
+        }
+    }
+
+    /// Kills all of `replicas`, starts them again, and waits until they are ready.
+    pub async fn restart_replicas(&self, replicas: &[ReplicaName]) {
+        self.kill_replicas(replicas).await;
+        for replica in replicas {
+            self.controller.restart(replica).await.unwrap();
+        }
+        for replica in replicas {
+            self.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+        }
+    }
+
+    /// Ends a test: checks that money is conserved, and that no replica exited by itself.
+    pub async fn check_invariants(self) {
+        self.ledger.check_conservation().await;
+        if let Some(exit) = self.controller.get_status().await.unwrap().list_exits().next() {
+            panic!("{exit}");
+        }
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        print_logs_on_panic(self.directory.path());
+    }
+}
