@@ -1,0 +1,124 @@
+//! The parameters of a member, and the state that it starts from.
+
+use std::io;
+
+use crate::{HardState, Marker};
+
+/// The largest supported group.
+pub const MAX_MEMBER_COUNT: u8 = 9;
+
+/// The parameters of one member.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Index of this member, in `0..member_count`.
+    pub member: u8,
+    /// Size of the group, in `1..=MAX_MEMBER_COUNT`.
+    pub member_count: u8,
+    /// Ticks between two heartbeats of the leader.
+    pub heartbeat_ticks: u32,
+    /// The election timeout is drawn from `election_ticks..2 * election_ticks`.
+    pub election_ticks: u32,
+    /// Size limit of the entries in one message. A larger entry is sent alone.
+    pub max_message_bytes: u64,
+    /// Unacknowledged messages with entries that the leader may have sent to one follower.
+    pub max_inflight_messages: usize,
+    /// Size of the cache of recent entries. Entries that are not yet durable are never evicted.
+    pub cache_bytes: u64,
+    /// Seeds the election timeouts. Without `rejoin` it also serves as the incarnation, so it must
+    /// then differ at every start of a member that requests reads.
+    pub seed: u64,
+    /// Enables safe rejoin. `None` asserts that storage never rolls back.
+    pub rejoin: Option<RejoinConfig>,
+}
+
+/// What a member knows at its start about the age of its disk.
+#[derive(Clone, Copy, Debug)]
+pub struct RejoinConfig {
+    /// Identifies this start of the member. It must be random, because a counter could roll back.
+    pub incarnation: u64,
+    /// The last marker that an earlier start stored, if it survived.
+    pub marker: Option<Marker>,
+    /// Number of simultaneous undetected rollbacks to survive. All members must use one value.
+    pub tolerated_rollbacks: u8,
+    /// Why the data directory was formatted.
+    pub disk: DiskOrigin,
+}
+
+/// Why a data directory was formatted. It is the same at every start of that directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOrigin {
+    /// It was formatted when the group was created.
+    Existing,
+    /// It was formatted empty for a member of an existing group.
+    Replaced,
+}
+
+/// The durable state that a member starts from.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recovered {
+    /// The last stored hard state.
+    pub hard_state: HardState,
+    /// Index of the last stored entry, or 0.
+    pub last_index: u64,
+    /// Index of the last entry that the application has applied. It is committed, may exceed
+    /// `hard_state.commit_index`, and must not exceed `last_index`.
+    pub applied_index: u64,
+}
+
+/// Why a member cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A field of [`Config`] is out of range.
+    #[error("invalid consensus configuration: {0}")]
+    InvalidConfig(String),
+    /// The fields of [`Recovered`] contradict each other or the configuration.
+    #[error("invalid recovered consensus state: {0}")]
+    InvalidRecovered(String),
+    /// The log could not be read.
+    #[error("cannot read the log: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl Config {
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let Self { member, member_count, heartbeat_ticks, election_ticks, .. } = *self;
+        let problem = if !(1..=MAX_MEMBER_COUNT).contains(&member_count) {
+            format!("member_count {member_count} is outside 1..={MAX_MEMBER_COUNT}")
+        } else if member >= member_count {
+            format!("member {member} is not below member_count {member_count}")
+        } else if heartbeat_ticks == 0 || heartbeat_ticks >= election_ticks {
+            format!(
+                "heartbeat_ticks {heartbeat_ticks} must be above 0 and below election_ticks \
+                 {election_ticks}"
+            )
+        } else if self.max_inflight_messages == 0 {
+            "max_inflight_messages is 0".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidConfig(problem))
+    }
+
+    /// Returns the indexes of the other members.
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = u8> + use<> {
+        let member = self.member;
+        (0..self.member_count).filter(move |peer| *peer != member)
+    }
+}
+
+impl Recovered {
+    pub(crate) fn validate(&self, member_count: u8) -> Result<(), Error> {
+        let Self { hard_state: HardState { vote, commit_index, .. }, last_index, applied_index } =
+            *self;
+        let problem = if applied_index > last_index {
+            format!("applied_index {applied_index} exceeds last_index {last_index}")
+        } else if commit_index > last_index {
+            format!("commit_index {commit_index} exceeds last_index {last_index}")
+        } else if let Some(vote) = vote.filter(|vote| *vote >= member_count) {
+            format!("vote {vote} is not below member_count {member_count}")
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidRecovered(problem))
+    }
+}

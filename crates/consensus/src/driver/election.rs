@@ -1,0 +1,181 @@
+//! Election timeouts, fast failover, and the counting of votes.
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::{Consensus, Sender};
+use crate::message::{Position, VoteKind};
+use crate::{Config, LogSource, MAX_MEMBER_COUNT};
+
+/// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
+/// is the least that leaves a whole tick between them.
+const FAILOVER_SPACING_TICKS: u32 = 2;
+
+pub(super) struct Election {
+    random: Xoshiro256PlusPlus,
+    timeout_ticks: usize,
+    failover: Option<Failover>,
+    /// The role and term of the campaign that `grants` belongs to.
+    campaign: (StateRole, u64),
+    /// Grants that raft-rs has not seen, indexed by member. It would win on any majority.
+    grants: [Option<Sender>; MAX_MEMBER_COUNT as usize],
+}
+
+/// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
+/// split vote, and with a pre-vote, which members that still hear the leader ignore.
+struct Failover {
+    ticks_until_campaign: u32,
+    /// The delay that lets a campaign in progress finish.
+    retry_ticks: u32,
+    /// After this, only the election timeout applies.
+    remaining_ticks: u32,
+}
+
+impl Election {
+    pub fn new(config: &Config) -> Self {
+        // Members that share a seed must still draw different timeouts.
+        let seed = config.seed ^ u64::from(config.member).rotate_right(8);
+        Self {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            timeout_ticks: config.election_ticks as usize,
+            failover: None,
+            campaign: (StateRole::Follower, 0),
+            grants: Default::default(),
+        }
+    }
+
+    pub fn postpone_failover(&mut self) {
+        if let Some(failover) = &mut self.failover {
+            failover.ticks_until_campaign = failover.retry_ticks;
+        }
+    }
+
+    pub fn cancel_failover(&mut self) {
+        self.failover = None;
+    }
+
+    /// Advances the failover by one tick. Returns whether this member should campaign.
+    fn tick_failover(&mut self) -> bool {
+        self.failover.take_if(|failover| failover.remaining_ticks == 0);
+        let Some(failover) = &mut self.failover else { return false };
+        failover.remaining_ticks -= 1;
+        failover.ticks_until_campaign -= 1;
+        let is_due = failover.ticks_until_campaign == 0;
+        if is_due {
+            self.postpone_failover();
+        }
+        is_due
+    }
+}
+
+impl<L: LogSource> Consensus<L> {
+    /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
+    pub(super) fn tick_election(&mut self) {
+        if self.raft.election_elapsed == 0 {
+            let minimum = self.config.election_ticks as u64;
+            self.election.timeout_ticks =
+                self.election.random.random_range(minimum..2 * minimum) as usize;
+        }
+        if self.get_leader().is_some() {
+            self.election.cancel_failover();
+        }
+        self.raft.election_elapsed += 1;
+        let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
+        if self.election.tick_failover() || is_timed_out {
+            self.start_campaign();
+        }
+    }
+
+    pub(super) fn start_campaign(&mut self) {
+        self.raft.election_elapsed = 0;
+        self.raft.leader_id = raft::INVALID_ID;
+        self.election.grants = Default::default();
+        if self.is_voter() {
+            self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    /// Gives up the lease of `leader`, and schedules this member's turn to campaign.
+    pub(super) fn start_failover(&mut self, leader: u8) {
+        let Config { member, member_count, heartbeat_ticks, election_ticks, .. } = self.config;
+        let rank = (member + member_count - leader - 1) % member_count;
+        let offset_ticks = u32::from(rank) * FAILOVER_SPACING_TICKS;
+        self.raft.leader_id = raft::INVALID_ID;
+        self.election.failover = Some(Failover {
+            ticks_until_campaign: 1 + offset_ticks,
+            retry_ticks: heartbeat_ticks.saturating_mul(2).saturating_add(offset_ticks),
+            remaining_ticks: election_ticks,
+        });
+    }
+
+    pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
+        // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
+        // same term twice, and create two entries with the same term and index.
+        let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
+        if !self.is_voter() || (has_voted && kind != VoteKind::PreVote) {
+            return;
+        }
+        let mut message = sender.create_message(match kind {
+            VoteKind::PreVote => MessageType::MsgRequestPreVote,
+            VoteKind::Vote | VoteKind::Transfer => MessageType::MsgRequestVote,
+        });
+        (message.index, message.log_term) = (last.index, last.term);
+        if kind == VoteKind::Transfer {
+            message.context = raft::CAMPAIGN_TRANSFER.into();
+        }
+        self.step(message);
+    }
+
+    pub(super) fn handle_vote_reply(
+        &mut self,
+        sender: Sender,
+        is_pre_vote: bool,
+        is_granted: bool,
+    ) {
+        let (msg_type, role, term) = if is_pre_vote {
+            (MessageType::MsgRequestPreVoteResponse, StateRole::PreCandidate, self.raft.term + 1)
+        } else {
+            (MessageType::MsgRequestVoteResponse, StateRole::Candidate, self.raft.term)
+        };
+        if !is_granted {
+            self.step(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
+            return;
+        }
+        // Vote requests wait for the log to be durable, so an earlier grant is malformed.
+        let is_solicited =
+            is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
+        if is_solicited && (self.raft.state, sender.term) == (role, term) {
+            for voter in self.record_grant(sender).into_iter().flatten() {
+                self.step(voter.create_message(msg_type));
+            }
+        }
+    }
+
+    pub(super) fn handle_timeout_now(&mut self, sender: Sender) {
+        if self.is_voter() {
+            self.step(sender.create_message(MessageType::MsgTimeoutNow));
+        }
+    }
+
+    /// Records a grant for the current campaign. Returns all grants once they form a quorum.
+    fn record_grant(&mut self, voter: Sender) -> [Option<Sender>; MAX_MEMBER_COUNT as usize] {
+        let election = &mut self.election;
+        let campaign = (self.raft.state, self.raft.term);
+        if std::mem::replace(&mut election.campaign, campaign) != campaign {
+            election.grants = Default::default();
+        }
+        election.grants[usize::from(voter.member)] = Some(voter);
+        let voters = election.grants.iter().flatten().map(|voter| voter.trust);
+        if self.rule.is_quorum(voters.chain([self.rejoin.get_trust()]).collect()) {
+            std::mem::take(&mut election.grants)
+        } else {
+            Default::default()
+        }
+    }
+
+    fn is_voter(&self) -> bool {
+        self.rule.is_voter(self.rejoin.get_trust())
+    }
+}

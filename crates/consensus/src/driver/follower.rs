@@ -1,0 +1,66 @@
+//! Processes the leader's messages.
+//!
+//! raft-rs lets the leader decide how far a follower may commit, from what that follower once
+//! acknowledged. After a rollback this panics, or commits entries that the leader never sent. Here
+//! the follower decides, from what this incarnation has matched with this leader.
+
+use raft::eraftpb::MessageType;
+
+use super::{Consensus, Sender};
+use crate::message::{Body, Position};
+use crate::store::convert_to_raft;
+use crate::{Entry, LogSource};
+
+/// What a follower knows about the leader of the current term.
+#[derive(Default)]
+pub(super) struct Following {
+    /// The log equals the leader's up to this index.
+    matched_index: u64,
+    pub leader_commit_index: u64,
+}
+
+impl Following {
+    pub fn record_match(&mut self, index: u64) {
+        self.matched_index = self.matched_index.max(index);
+    }
+}
+
+impl<L: LogSource> Consensus<L> {
+    pub(super) fn handle_append(
+        &mut self,
+        sender: Sender,
+        previous: Position,
+        entries: Vec<Entry>,
+        commit_index: u64,
+    ) {
+        // The leader retransmits what a follower with a stalled disk drops.
+        if !self.is_write_backlogged() {
+            let mut message = sender.create_message(MessageType::MsgAppend);
+            message.index = previous.index;
+            message.log_term = previous.term;
+            message.entries = entries.into_iter().map(convert_to_raft).collect();
+            self.step(message);
+        }
+        self.handle_commit(sender, commit_index);
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, sender: Sender, commit_index: u64, round: u64) {
+        self.step(sender.create_message(MessageType::MsgHeartbeat));
+        if self.is_current_leader(sender) {
+            self.send(sender.member, Body::HeartbeatReply { round });
+        }
+        self.handle_commit(sender, commit_index);
+    }
+
+    pub(super) fn handle_commit(&mut self, sender: Sender, commit_index: u64) {
+        if self.is_current_leader(sender) {
+            let (state, log) = (&mut self.following, &mut self.raft.raft_log);
+            state.leader_commit_index = state.leader_commit_index.max(commit_index);
+            log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
+        }
+    }
+
+    fn is_current_leader(&self, sender: Sender) -> bool {
+        sender.term == self.raft.term && self.get_leader() == Some(sender.member)
+    }
+}

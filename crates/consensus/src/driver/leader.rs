@@ -1,0 +1,249 @@
+//! Replicates entries, admits unproven members, and advances the commit index.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use raft::{Progress, ProgressState};
+
+use super::read::ReadRounds;
+use super::translation::convert_to_id;
+use super::{Consensus, Sender};
+use crate::message::{Body, Position};
+use crate::rejoin::encode_rejoin_context;
+use crate::{LogSource, MAX_MEMBER_COUNT, Trust};
+
+/// The state of a leader. It lasts for one term.
+pub(super) struct Leadership {
+    pub term_start_index: u64,
+    pub reads: ReadRounds,
+    /// Indexed by member, this one included.
+    members: [MemberState; MAX_MEMBER_COUNT as usize],
+}
+
+/// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MemberState {
+    /// The incarnation and its trust, from its replies in this term. Trust that it reports in
+    /// another term says nothing about its acknowledgements in this one.
+    identity: Option<(u64, Trust)>,
+    has_rejoin_entry: bool,
+    announced_commit_index: u64,
+    /// raft-rs retransmits on every heartbeat reply. This limits it to the periodic heartbeats.
+    may_retransmit: bool,
+    pub confirmed_round: u64,
+}
+
+impl<L: LogSource> Consensus<L> {
+    /// Steps down in favor of the proven follower with the longest log, which campaigns at once.
+    /// Does nothing unless this member is the leader and has sent all entries to such a follower.
+    pub fn transfer_leadership(&mut self) {
+        self.replicate_entries();
+        let Some(leadership) = &self.leadership else { return };
+        let last_index = self.raft.raft_log.last_index();
+        let eligible = self.config.list_peers().filter(|&peer| {
+            let progress = self.get_progress(peer);
+            matches!(leadership.members[usize::from(peer)].identity, Some((_, Trust::Proven)))
+                && progress.state == ProgressState::Replicate
+                && progress.next_idx > last_index
+                && self.is_heard_within(peer, 2 * u64::from(self.config.heartbeat_ticks))
+        });
+        if let Some(successor) = eligible.max_by_key(|&peer| self.get_progress(peer).matched) {
+            self.send(successor, Body::TimeoutNow);
+            self.step_down();
+        }
+    }
+
+    pub(super) fn start_leadership(&mut self) {
+        // There are no membership changes. While raft-rs suspects one, it broadcasts every commit.
+        self.raft.pending_conf_index = 0;
+        self.leadership = Some(Leadership {
+            term_start_index: self.raft.raft_log.last_index(),
+            reads: ReadRounds::default(),
+            members: Default::default(),
+        });
+        self.election.cancel_failover();
+    }
+
+    pub(super) fn step_down(&mut self) {
+        self.run_raft(|raft| raft.become_follower(raft.term, raft::INVALID_ID));
+    }
+
+    /// Ticks raft-rs, after applying the quorum rule to the check-quorum that the tick would run.
+    pub(super) fn tick_leader(&mut self) {
+        let is_check_due = self.raft.election_elapsed + 1 >= self.raft.election_timeout();
+        if is_check_due && self.find_quorum_value(1, |_, peer| peer.recent_active.into()) == 0 {
+            self.step_down();
+        } else {
+            self.run_raft(|raft| _ = raft.tick());
+        }
+    }
+
+    pub(super) fn append_entry(&mut self, context: Bytes, data: Bytes) -> u64 {
+        let entry = eraftpb::Entry { context, data, ..Default::default() };
+        assert!(self.raft.append_entry(&mut [entry]), "raft-rs has no limit on uncommitted bytes");
+        self.raft.raft_log.last_index()
+    }
+
+    pub(super) fn handle_append_reply(
+        &mut self,
+        sender: Sender,
+        index: u64,
+        rejection_hint: Option<Position>,
+    ) {
+        if sender.term == self.raft.term && index > self.raft.raft_log.last_index() {
+            return;
+        }
+        self.register_reply(sender);
+        let mut message = sender.create_message(MessageType::MsgAppendResponse);
+        message.index = index;
+        if let Some(hint) = rejection_hint {
+            (message.reject, message.reject_hint, message.log_term) = (true, hint.index, hint.term);
+        }
+        self.step(message);
+        self.advance_commit_index();
+    }
+
+    pub(super) fn handle_heartbeat_reply(&mut self, sender: Sender, round: u64) {
+        let Some(state) = self.register_reply(sender) else { return };
+        state.confirmed_round = state.confirmed_round.max(round);
+        if std::mem::take(&mut state.may_retransmit) {
+            self.step(sender.create_message(MessageType::MsgHeartbeatResponse));
+        }
+        self.get_progress_mut(sender.member).recent_active = true;
+    }
+
+    pub(super) fn allow_retransmission(&mut self, peer: u8) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.members[usize::from(peer)].may_retransmit = true;
+        }
+    }
+
+    /// Stops streaming entries to `member` until it replies again.
+    pub(super) fn pause_replication(&mut self, member: u8) {
+        if self.config.list_peers().any(|peer| peer == member) {
+            let progress = self.get_progress_mut(member);
+            if progress.state == ProgressState::Replicate {
+                progress.become_probe();
+            }
+        }
+    }
+
+    /// Appends one rejoin entry for the unproven incarnations that have none in this term.
+    pub(super) fn admit_unproven_members(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.members[usize::from(self.config.member)].identity =
+            Some((self.rejoin.get_incarnation(), self.rejoin.get_trust()));
+        let mut unproven = Vec::new();
+        for (state, member) in leadership.members.iter_mut().zip(0..) {
+            if let Some((incarnation, Trust::Behind | Trust::Unverified)) = state.identity
+                && !std::mem::replace(&mut state.has_rejoin_entry, true)
+            {
+                unproven.push((member, incarnation));
+            }
+        }
+        if !unproven.is_empty() {
+            self.append_entry(encode_rejoin_context(&unproven), Bytes::new());
+        }
+    }
+
+    /// Commits what a quorum holds. That quorum need not include the leader, unless its disk is
+    /// backlogged: stalling the commit index then stalls the caller's proposals.
+    pub(super) fn advance_commit_index(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        let mut index = self.find_quorum_value(self.marked_index, |_, progress| progress.matched);
+        if self.is_write_backlogged() {
+            index = index.min(self.marked_index);
+        }
+        // Only an entry of the current term commits by counting (section 5.4.2 of the Raft paper).
+        if index >= leadership.term_start_index {
+            self.raft.raft_log.commit_to(index);
+        }
+    }
+
+    /// Sends each follower what its window and the catch-up budget allow. The first follower to
+    /// draw on that budget rotates with the ticks.
+    pub(super) fn replicate_entries(&mut self) {
+        if self.leadership.is_none() {
+            return;
+        }
+        let peer_count = usize::from(self.config.member_count - 1);
+        let first = (self.tick_count % peer_count.max(1) as u64) as usize;
+        let peers = self.config.list_peers().chain(self.config.list_peers());
+        for peer in peers.skip(first).take(peer_count) {
+            while self.can_send_entries(peer) {
+                self.run_raft(|raft| raft.send_append(convert_to_id(peer)));
+            }
+        }
+    }
+
+    /// Tells each follower the commit index, in a message of its own only if no other carries it
+    /// and the follower was sent an entry that it does not know to be committed.
+    pub(super) fn announce_commit_index(&mut self) {
+        let (term, commit_index) = (self.raft.term, self.raft.raft_log.committed);
+        for peer in self.config.list_peers() {
+            let sent_index = self.get_progress(peer).next_idx - 1;
+            let Some(leadership) = &mut self.leadership else { return };
+            let announced = &mut leadership.members[usize::from(peer)].announced_commit_index;
+            if self.outbox.update_commit_index(peer, term, commit_index) {
+                *announced = commit_index;
+            } else if commit_index.min(sent_index) > *announced {
+                *announced = commit_index;
+                self.send(peer, Body::Commit { commit_index });
+            }
+        }
+    }
+
+    /// Returns the highest value that a quorum has reached, given this member's and each peer's.
+    pub(super) fn find_quorum_value(
+        &self,
+        own_value: u64,
+        get_peer_value: impl Fn(&MemberState, &Progress) -> u64,
+    ) -> u64 {
+        let Some(leadership) = &self.leadership else { return 0 };
+        let mut values = [(0, Trust::Behind); MAX_MEMBER_COUNT as usize];
+        values[usize::from(self.config.member)] = (own_value, self.rejoin.get_trust());
+        for peer in self.config.list_peers() {
+            let state = &leadership.members[usize::from(peer)];
+            if let Some((_, trust)) = state.identity {
+                values[usize::from(peer)] = (get_peer_value(state, self.get_progress(peer)), trust);
+            }
+        }
+        self.rule.find_quorum_value(&values[..usize::from(self.config.member_count)])
+    }
+
+    /// Records the identity in a reply to this leader, and returns the sender's state.
+    ///
+    /// Another incarnation may have a shorter log, so its progress starts over. Incarnations have
+    /// no order: a delayed reply of an earlier one causes one more reset, which costs only time.
+    fn register_reply(&mut self, sender: Sender) -> Option<&mut MemberState> {
+        let leadership = self.leadership.as_mut().filter(|_| sender.term == self.raft.term)?;
+        let state = &mut leadership.members[usize::from(sender.member)];
+        let (incarnation, trust) = state.identity.unwrap_or((sender.incarnation, sender.trust));
+        if incarnation == sender.incarnation {
+            state.identity = Some((incarnation, trust.max(sender.trust)));
+        } else {
+            let identity = Some((sender.incarnation, sender.trust));
+            *state = MemberState { identity, ..Default::default() };
+            let next_index = self.raft.raft_log.last_index() + 1;
+            *self.get_progress_mut(sender.member) =
+                Progress::new(next_index, self.config.max_inflight_messages);
+            self.run_raft(|raft| raft.send_append(convert_to_id(sender.member)));
+        }
+        Some(&mut self.leadership.as_mut()?.members[usize::from(sender.member)])
+    }
+
+    fn can_send_entries(&self, peer: u8) -> bool {
+        let (progress, log) = (self.get_progress(peer), &self.raft.raft_log);
+        !progress.is_paused()
+            && progress.next_idx <= log.last_index()
+            && log.store.is_available(progress.next_idx)
+            && log.store.check_health().is_ok()
+    }
+
+    fn get_progress(&self, peer: u8) -> &Progress {
+        self.raft.prs().get(convert_to_id(peer)).expect("every member has a progress")
+    }
+
+    fn get_progress_mut(&mut self, peer: u8) -> &mut Progress {
+        self.raft.mut_prs().get_mut(convert_to_id(peer)).expect("every member has a progress")
+    }
+}

@@ -1,0 +1,60 @@
+//! Tracks which members are reachable, so that an unproven member can say what it waits for.
+
+use super::{Consensus, Sender};
+use crate::message::Body;
+use crate::{LogSource, MAX_MEMBER_COUNT, RejoinWait};
+
+/// The sender and arrival tick of the latest message from each member.
+#[derive(Default)]
+pub(super) struct Presence([Option<(Sender, u64)>; MAX_MEMBER_COUNT as usize]);
+
+impl Presence {
+    pub fn record(&mut self, sender: Sender, tick: u64) {
+        self.0[usize::from(sender.member)] = Some((sender, tick));
+    }
+
+    pub fn get_incarnation(&self, member: u8) -> u64 {
+        self.0[usize::from(member)].map_or(0, |(sender, _)| sender.incarnation)
+    }
+}
+
+impl<L: LogSource> Consensus<L> {
+    pub(super) fn announce_presence(&mut self) {
+        let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
+        if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
+            for peer in self.config.list_peers() {
+                self.send(peer, Body::Announcement);
+            }
+        }
+    }
+
+    pub(super) fn is_heard_within(&self, peer: u8, max_age_ticks: u64) -> bool {
+        let latest = self.presence.0[usize::from(peer)];
+        latest.is_some_and(|(_, tick)| self.tick_count - tick <= max_age_ticks)
+    }
+
+    pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
+        if self.rejoin.is_proven() {
+            return None;
+        }
+        Some(match (self.get_leader(), self.rejoin.get_entry_index()) {
+            (None, _) => self.get_leaderless_wait(),
+            (Some(_), Some(index)) => RejoinWait::Commit { index },
+            (Some(_), None) => RejoinWait::CatchUp {
+                durable_index: self.raft.raft_log.persisted,
+                leader_commit_index: self.following.leader_commit_index,
+            },
+        })
+    }
+
+    fn get_leaderless_wait(&self) -> RejoinWait {
+        let max_age_ticks = 3 * u64::from(self.config.election_ticks);
+        let senders = self.presence.0.iter().flatten().map(|(sender, _)| sender);
+        let recent = senders.filter(|sender| self.is_heard_within(sender.member, max_age_ticks));
+        let reachable = recent.map(|peer| peer.trust).chain([self.rejoin.get_trust()]).collect();
+        match self.rule.count_missing(reachable) {
+            0 => RejoinWait::Election,
+            missing_count => RejoinWait::Members { reachable, missing_count },
+        }
+    }
+}
