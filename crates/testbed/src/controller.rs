@@ -59,6 +59,8 @@ impl Controller {
 
     /// Replaces the conditions of a link in both directions. A cut link stays cut.
     pub async fn set_link(&self, between: [&str; 2], conditions: LinkConditions) -> Result<()> {
+        // JSON cannot carry NaN or infinity, so the supervisor could not name such a value.
+        conditions.validate()?;
         self.send_request(Request::SetLink { between: between.map(String::from), conditions }).await
     }
 
