@@ -1,0 +1,8 @@
+//! Seeded crash, corruption and concurrency tests against simple models.
+
+mod derived;
+mod disk;
+mod index;
+mod log;
+mod snapshot;
+mod support;
