@@ -5,8 +5,8 @@
 //! The files go into `TMPDIR` and take at most 3 GB.
 
 use std::error::Error;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
@@ -92,15 +92,16 @@ fn run_with_background<T>(
 
 fn measure_log_syncs() -> io::Result<()> {
     for (entry_size, rate, batch_count) in
-        [(500, 500, 2000), (4000, 500, 2500), (40_000, 1000, 2000)]
+        [(500, 500, 1500), (4000, 500, 2500), (40_000, 1000, 2000)]
     {
         // Without the preallocator, every segment but the first is only reserved.
         for is_zero_filled in [false, true] {
             let disks =
                 (0..REPLICA_COUNT).map(|_| create_disk()).collect::<io::Result<Vec<_>>>()?;
+            let barrier = Barrier::new(REPLICA_COUNT);
             let latencies = run_parallel(REPLICA_COUNT, |index| {
                 let disk = &disks[index as usize].1;
-                run_log_writer(disk, entry_size, rate, batch_count, is_zero_filled)
+                run_log_writer(disk, entry_size, rate, batch_count, is_zero_filled, &barrier)
             })?;
             print_latencies(
                 &format!("{entry_size} B at {rate}/s, zero-filled {is_zero_filled}"),
@@ -117,20 +118,23 @@ fn run_log_writer(
     rate: u32,
     batch_count: u32,
     is_zero_filled: bool,
+    barrier: &Barrier,
 ) -> io::Result<Vec<Duration>> {
     Log::format(disk)?;
     let (mut writer, reader) = Log::open(disk.clone(), LogOptions::default())?;
     let preallocator = reader.get_preallocator();
     let run_step = || Ok(is_zero_filled && preallocator.run_step()?);
-    while run_step()? {}
-    // Fills the first segment, which is always zero-filled.
-    let mut entry =
-        Entry { index: 1, term: 1, payload: vec![1; 4 << 20].into(), ..Entry::default() };
-    writer.append(&HardState::default(), std::slice::from_ref(&entry))?;
-    writer.sync()?;
+    // The first segment is always zero-filled, so the measurement starts after it.
+    let mut entry = Entry { term: 1, payload: vec![1; 256 << 10].into(), ..Entry::default() };
+    while entry.index < 16 {
+        entry.index += 1;
+        writer.append(&HardState::default(), std::slice::from_ref(&entry))?;
+        writer.sync()?;
+        while run_step()? {}
+    }
     entry.payload.truncate(entry_size);
-    let run_paced_step = || run_step().map(|_| false);
-    run_with_background(Duration::from_millis(4), run_paced_step, || {
+    barrier.wait();
+    run_with_background(Duration::from_millis(4), run_step, || {
         let (start, mut latencies) = (Instant::now(), Vec::new());
         for batch_index in 0..batch_count {
             thread::sleep(

@@ -134,8 +134,12 @@ impl Index {
         let runs = runs.collect::<io::Result<Vec<_>>>()?;
         let runs = Version::default().allocate_filter_cache(runs, options.filter_cache_bytes);
         let height = manifest.durable_height;
-        let ingest =
-            Ingest { inserted_height: height, durable_height: height, ..Ingest::default() };
+        let ingest = Ingest {
+            spare_memtable: Some(Memtable::new(options.memtable_entries)),
+            inserted_height: height,
+            durable_height: height,
+            ..Ingest::default()
+        };
         let shared = Shared {
             disk,
             name: name.to_owned(),

@@ -147,6 +147,7 @@ impl Batch {
         let stream_offset = align_to_sector(end_offset);
         self.buffer.drain(..(stream_offset - align_to_sector(self.durable_offset)) as usize);
         self.durable_offset = end_offset;
+        self.reader.get_preallocator().record_progress(get_file_length(end_offset));
         let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(&self.buffer) };
         let mut state = self.reader.get_state().write();
         self.spans.drain(..).for_each(|span| state.layout.add_entry(span));
