@@ -1,0 +1,40 @@
+//! The part of a checkpoint that mirrors need.
+
+use serde::{Deserialize, Serialize};
+use zledger_types::Checkpoint;
+
+/// A checkpoint that holders are to reach.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub number: u64,
+    /// Indexed by region.
+    pub heads: Vec<TargetHead>,
+}
+
+/// One region's head. The default is the empty region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetHead {
+    pub accounts_height: u64,
+    pub height: u64,
+    pub time_ms: u64,
+}
+
+impl TargetHead {
+    /// Returns whether the accounts at `height` equal the accounts at this head.
+    pub fn has_accounts_of(&self, height: u64) -> bool {
+        (self.accounts_height..=self.height).contains(&height)
+    }
+}
+
+impl From<&Checkpoint> for Target {
+    fn from(checkpoint: &Checkpoint) -> Self {
+        let heads = checkpoint.cut.0.iter().map(|certified| {
+            certified.as_ref().map_or_else(TargetHead::default, |certified| TargetHead {
+                accounts_height: certified.head.accounts_height,
+                height: certified.head.height(),
+                time_ms: certified.head.time_ms,
+            })
+        });
+        Self { number: checkpoint.number, heads: heads.collect() }
+    }
+}
