@@ -34,6 +34,7 @@ pub enum Tag {
     ReplicaIdentity = 20,
     Marker = 21,
     BlockRecord = 22,
+    RelayedEnvelope = 23,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -36,7 +36,8 @@ pub struct LinkState {
     pub relapse_count: u32,
     /// A reconciliation or flush lasts until this many holds are resolved.
     pub target_count: u64,
-    /// How often the link has entered [`LinkMode::Autonomous`].
+    /// How often the link has entered [`LinkMode::Autonomous`], not counting the wait for the
+    /// first contact with the peer.
     pub autonomous_entries: u64,
 }
 
@@ -58,6 +59,8 @@ pub struct LinkSettings {
     pub hold_down_factor: u64,
     /// The longest hold-down.
     pub max_hold_down_ms: u64,
+    /// Each period of this length without a mode change cancels one relapse.
+    pub relapse_decay_ms: u64,
     /// An autonomous link that answers probes is flushed when its oldest hold is this old.
     pub flush_age_ms: u64,
     /// New transfers to a region are refused while this many are buffered for it.
@@ -74,6 +77,7 @@ impl Default for LinkSettings {
             hold_down_ms: 2000,
             hold_down_factor: 4,
             max_hold_down_ms: 300_000,
+            relapse_decay_ms: 60_000,
             flush_age_ms: 30_000,
             max_buffered_count: 100_000_000,
         }

@@ -1,0 +1,203 @@
+//! The gateway's inputs and outputs, and their dispatch to its parts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zledger_merkle::hash_leaf;
+use zledger_types::encoding::Format;
+use zledger_types::{Cut, Genesis, Lane, LinkSettings, Now, RegionId, RegionView, Signer};
+
+use crate::global::GlobalMember;
+use crate::heads::HeadReceiver;
+use crate::message::{Content, Epoch, Message};
+use crate::output::Outputs;
+use crate::peer::Peer;
+use crate::routing::Router;
+use crate::{GatewayOutput, GatewayStore};
+
+/// The largest payload of [`Gateway::send_routed`].
+pub const MAX_ROUTED_BYTES: usize = 4 << 20;
+
+/// The parameters of a [`Gateway`].
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// The trust root.
+    pub genesis: Arc<Genesis>,
+    /// This replica's identity, which also gives the gateway's region.
+    pub signer: Arc<Signer>,
+    /// The thresholds of the link modes.
+    pub settings: LinkSettings,
+    /// Seeds the global election timeouts.
+    pub seed: u64,
+}
+
+/// A region's interface to the other regions, for one term of one regional leader.
+///
+/// The driver calls [`poll_output`](Self::poll_output) after each batch of inputs. Times must not
+/// decrease from one call to the next.
+pub struct Gateway<S: GatewayStore> {
+    region: RegionId,
+    store: S,
+    view: Arc<RegionView>,
+    /// This region's newest certified head, and the foreign heads that it depends on.
+    cut: Cut,
+    peers: BTreeMap<RegionId, Peer>,
+    heads: HeadReceiver,
+    router: Router,
+    global: GlobalMember<S>,
+    outputs: Outputs,
+}
+
+impl<S: GatewayStore> Gateway<S> {
+    /// Starts from `view`, which must include the blocks of all earlier regional terms.
+    pub fn new(
+        config: GatewayConfig,
+        store: S,
+        view: Arc<RegionView>,
+        now: Now,
+    ) -> io::Result<Self> {
+        let GatewayConfig { genesis, signer, settings, seed } = config;
+        let region = signer.region;
+        let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
+        let peers = (genesis.region_ids().filter(|id| *id != region))
+            .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
+        Ok(Self {
+            region,
+            cut: Cut::new(genesis.regions().len()),
+            peers: peers.collect(),
+            heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
+            global: GlobalMember::new(region, incarnation, store.clone(), view.clone())?,
+            router: Router::new(genesis, signer),
+            outputs: Outputs::default(),
+            store,
+            view,
+        })
+    }
+
+    /// Takes the state after a block that has a command or a seal.
+    pub fn handle_view(&mut self, _now: Now, view: Arc<RegionView>) {
+        self.global.handle_view(view.clone());
+        self.view = view;
+    }
+
+    /// Takes this region's newest certified head, with [`RegionView::foreign_heads`] as of its
+    /// seal. The view at that height must have come first.
+    pub fn handle_head(&mut self, _now: Now, cut: Cut) {
+        if let Some(own_head) = &cut.0[self.region.index()] {
+            self.heads.handle_own_head(own_head);
+        }
+        self.cut = cut;
+    }
+
+    /// Reports a new session with `region`. It replaces any earlier one.
+    pub fn handle_connected(&mut self, now: Now, region: RegionId) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.open_session(now);
+        }
+    }
+
+    /// Reports the end of the session with `region`.
+    pub fn handle_disconnected(&mut self, _now: Now, region: RegionId) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.close_session();
+            self.router.remove_neighbor(region);
+        }
+    }
+
+    /// Reports a measurement of the direct link to `region`.
+    pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
+        }
+    }
+
+    /// Processes a message from the direct session with `from`. A malformed message is dropped,
+    /// and so is every message of a region with an alarm.
+    pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| !self.heads.has_alarm(from)) else {
+            return;
+        };
+        match Message::decode(&payload) {
+            Ok(Message::Status(status)) => {
+                if let Some(advertisement) = peer.handle_status(status) {
+                    self.router.handle_advertisement(now, from, advertisement);
+                }
+            }
+            Ok(Message::Head(update)) => {
+                if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
+                    peer.handle_proven_head(&certified.head);
+                }
+            }
+            Ok(Message::Consistency(proof)) => self.heads.handle_proof(from, &proof),
+            Ok(Message::Range(range)) => peer.handle_range(range),
+            Ok(Message::Direct(content)) => self.handle_content(from, content),
+            Ok(Message::Relayed(signed)) => {
+                if let Some(envelope) = self.router.handle_relayed(signed, &mut self.outputs) {
+                    self.handle_content(envelope.origin, envelope.content);
+                }
+            }
+            Err(error) => tracing::warn!(%from, %error, "dropped a message"),
+        }
+    }
+
+    /// Sends `payload` to the leader of region `to`, through other regions if necessary. It may be
+    /// lost, duplicated or reordered, and is dropped if it exceeds [`MAX_ROUTED_BYTES`].
+    pub fn send_routed(&mut self, to: RegionId, lane: Lane, payload: Bytes) {
+        if payload.len() > MAX_ROUTED_BYTES {
+            tracing::warn!(%to, length = payload.len(), "dropped an oversized routed payload");
+        } else if to == self.region {
+            self.outputs.push(GatewayOutput::Routed { from: to, payload });
+        } else if self.peers.contains_key(&to) {
+            self.router.send(to, lane, Content::Application(payload), &mut self.outputs);
+        }
+    }
+
+    /// Advances the timers. Call it about every 10 ms.
+    pub fn tick(&mut self, now: Now) {
+        self.router.expire_neighbors(now);
+        self.global.tick(now);
+    }
+
+    /// Does a bounded amount of work, and returns the effects of all inputs so far. After an error
+    /// from the store, the gateway must be dropped.
+    pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
+        let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
+        for (&id, peer) in peers {
+            peer.poll_commands(now, view, heads, outputs);
+            if heads.has_alarm(id) {
+                peer.close_session();
+                router.remove_neighbor(id);
+            }
+            peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
+            peer.poll_senders(now, cut, store, outputs)?;
+        }
+        global.poll_output(now, cut, heads, router, outputs)?;
+        heads.poll_records(now, outputs);
+        Ok(outputs.take_all())
+    }
+
+    /// Returns the recent median round trip to `region`, or `None` if the link is silent.
+    pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
+        let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;
+        Some(rtt_ms.try_into().unwrap_or(u32::MAX))
+    }
+
+    fn handle_content(&mut self, from: RegionId, content: Content) {
+        match content {
+            _ if self.heads.has_alarm(from) => {}
+            Content::Consensus(message) => self.global.handle_message(from, message),
+            Content::Application(payload) => {
+                self.outputs.push(GatewayOutput::Routed { from, payload });
+            }
+        }
+    }
+}
+
+/// Returns a number that differs between a region's gateways, even if they share a seed.
+fn derive_incarnation(inputs: [u64; 4]) -> u64 {
+    let hash = hash_leaf(inputs.map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,239 @@
+//! This region's member of the global consensus group, whose entries become checkpoints.
+//!
+//! The member's term, vote and entries are stored through the regional log, so the region acts as
+//! one member whose storage never rolls back, and a regional leader change is a restart of that
+//! member. A deposed regional leader cannot commit a write, and so can neither vote nor
+//! acknowledge an entry.
+//!
+//! The global leader proposes its own newest head with the foreign heads recorded at that seal.
+//! Heads already travel with their dependencies, so no region needs to report to it.
+
+mod log;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use zledger_consensus::{Config, Consensus, HardState, Message, Recovered, WriteBatch};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    CheckpointProposal, Control, Cut, GlobalState, Lane, Now, RegionId, RegionView,
+};
+
+use self::log::{GlobalLog, decode_entry};
+use crate::GatewayStore;
+use crate::heads::HeadReceiver;
+use crate::message::Content;
+use crate::output::Outputs;
+use crate::routing::Router;
+
+const TICK_MS: u64 = 100;
+const HEARTBEAT_TICKS: u32 = 5;
+/// Exceeds the round trip over two links of 700 ms each.
+const ELECTION_TICKS: u32 = 20;
+const CHECKPOINT_INTERVAL_MS: u64 = 1000;
+/// A leader that cannot commit stops proposing at this many entries.
+const MAX_UNCOMMITTED_COUNT: u64 = 4;
+/// About 25 entries of three regions, whose certificates take about 15 ms to verify.
+const MAX_MESSAGE_BYTES: u64 = 64 << 10;
+const MAX_INFLIGHT_MESSAGES: usize = 8;
+const CACHE_BYTES: u64 = 1 << 20;
+/// Bounds the messages that wait for verification. Raft repeats those that are dropped.
+const MAX_INBOX_LENGTH: usize = 128;
+/// A poll takes no further message once it has verified this many entries.
+const MAX_ENTRIES_PER_POLL: usize = 8;
+
+pub(crate) struct GlobalMember<S: GatewayStore> {
+    region: RegionId,
+    consensus: Consensus<GlobalLog<S>>,
+    log: GlobalLog<S>,
+    /// The view's `write_count` before this member's first write.
+    initial_write_count: u64,
+    /// The highest index for which a commit was proposed.
+    commit_index: u64,
+    inbox: VecDeque<(RegionId, Message)>,
+    /// Whether each region was reachable at the last poll.
+    reachability: Vec<bool>,
+    next_tick_ms: u64,
+    next_proposal_ms: u64,
+}
+
+impl<S: GatewayStore> GlobalMember<S> {
+    pub fn new(region: RegionId, seed: u64, store: S, view: Arc<RegionView>) -> io::Result<Self> {
+        let config = Config {
+            member: region.0,
+            member_count: view.peers.len() as u8,
+            heartbeat_ticks: HEARTBEAT_TICKS,
+            election_ticks: ELECTION_TICKS,
+            max_message_bytes: MAX_MESSAGE_BYTES,
+            max_inflight_messages: MAX_INFLIGHT_MESSAGES,
+            cache_bytes: CACHE_BYTES,
+            seed,
+            rejoin: None,
+        };
+        let GlobalState { term, vote, write_count, ref uncommitted, .. } = view.global;
+        let commit_index = view.global.get_checkpoint_number();
+        let recovered = Recovered {
+            hard_state: HardState { term, vote: vote.map(|region| region.0), commit_index },
+            last_index: commit_index + uncommitted.len() as u64,
+            applied_index: commit_index,
+        };
+        let reachability = vec![false; view.peers.len()];
+        let log = GlobalLog::new(store, view);
+        Ok(Self {
+            region,
+            consensus: Consensus::new(config, recovered, log.clone()).map_err(io::Error::other)?,
+            log,
+            initial_write_count: write_count,
+            commit_index,
+            inbox: VecDeque::new(),
+            reachability,
+            next_tick_ms: 0,
+            next_proposal_ms: 0,
+        })
+    }
+
+    pub fn handle_view(&mut self, view: Arc<RegionView>) {
+        let durable_count = view.global.write_count - self.initial_write_count;
+        self.log.set_view(view);
+        self.consensus.handle_persisted(durable_count);
+    }
+
+    pub fn handle_message(&mut self, from: RegionId, message: Message) {
+        if self.inbox.len() < MAX_INBOX_LENGTH {
+            self.inbox.push_back((from, message));
+        }
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        if now.monotonic_ms() >= self.next_tick_ms {
+            self.next_tick_ms = now.monotonic_ms() + TICK_MS;
+            self.consensus.tick();
+        }
+    }
+
+    /// Processes received messages, and proposes `cut` if this region leads and it is time.
+    pub fn poll_output(
+        &mut self,
+        now: Now,
+        cut: &Cut,
+        heads: &mut HeadReceiver,
+        router: &Router,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        self.process_inbox(heads);
+        self.propose_checkpoint(now, cut);
+        self.flush_consensus(router, outputs)?;
+        if self.update_reachability(router) {
+            self.start_campaign(router, outputs)?;
+        }
+        // The durable index counts only entries that are stored and not being replaced.
+        let status = self.consensus.get_status();
+        let commit_index = status.commit_index.min(status.durable_index);
+        if commit_index > self.commit_index {
+            self.commit_index = commit_index;
+            outputs.propose_control(Control::CommitGlobalLog(commit_index));
+        }
+        Ok(())
+    }
+
+    fn process_inbox(&mut self, heads: &mut HeadReceiver) {
+        let mut entry_count = 0;
+        while entry_count < MAX_ENTRIES_PER_POLL
+            && let Some((from, message)) = self.inbox.pop_front()
+        {
+            entry_count += message.get_entries().len();
+            let is_valid = message.get_entries().iter().all(|entry| {
+                decode_entry(entry).is_some_and(|entry| {
+                    entry.proposal.is_none_or(|proposal| self.admit_cut(&proposal.cut, heads))
+                })
+            });
+            if is_valid {
+                self.consensus.handle_message(from.0, message);
+            } else {
+                tracing::warn!(%from, "dropped global entries with an invalid cut");
+            }
+        }
+    }
+
+    fn admit_cut(&self, cut: &Cut, heads: &mut HeadReceiver) -> bool {
+        cut.0.len() == self.reachability.len()
+            && cut.iter().all(|certified| heads.admit_relayed(certified))
+            && cut.reconcile().is_ok()
+    }
+
+    fn propose_checkpoint(&mut self, now: Now, cut: &Cut) {
+        let status = self.consensus.get_status();
+        let is_due = status.is_leader
+            && now.monotonic_ms() >= self.next_proposal_ms
+            && status.durable_index == status.last_index
+            && status.last_index - status.commit_index < MAX_UNCOMMITTED_COUNT
+            && cut.get_head(self.region).is_some();
+        if !is_due {
+            return;
+        }
+        self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
+        let cut = self.log.merge_cut(cut);
+        if let Err(error) = cut.reconcile() {
+            tracing::error!(%error, "skipped a checkpoint");
+            return;
+        }
+        self.consensus.propose(CheckpointProposal { time_ms: now.unix_ms, cut }.encode().into());
+    }
+
+    /// Tells consensus about lost regions. Returns whether this region should campaign at once: a
+    /// majority has just become reachable, and no reachable region has a lower index.
+    fn update_reachability(&mut self, router: &Router) -> bool {
+        let had_majority = self.has_majority();
+        for (member, was_reachable) in (0..).zip(&mut self.reachability) {
+            let is_reachable = router.is_reachable(RegionId(member));
+            if std::mem::replace(was_reachable, is_reachable) && !is_reachable {
+                self.consensus.handle_disconnect(member);
+            }
+        }
+        let is_lowest = !self.reachability[..self.region.index()].contains(&true);
+        !had_majority && self.has_majority() && is_lowest
+    }
+
+    fn has_majority(&self) -> bool {
+        2 * self.reachability.iter().filter(|is_reachable| **is_reachable).count()
+            > self.reachability.len()
+    }
+
+    /// Skips the rest of the election timeout. The pre-vote keeps this from deposing a leader.
+    fn start_campaign(&mut self, router: &Router, outputs: &mut Outputs) -> io::Result<()> {
+        for _ in 0..2 * ELECTION_TICKS {
+            if self.consensus.get_status().leader.is_some() {
+                break;
+            }
+            self.consensus.tick();
+            if self.flush_consensus(router, outputs)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether consensus had any output.
+    fn flush_consensus(&mut self, router: &Router, outputs: &mut Outputs) -> io::Result<bool> {
+        let output = self.consensus.poll_output()?;
+        let has_output = !output.is_empty();
+        for (member, message) in output.messages {
+            router.send(RegionId(member), Lane::Control, Content::Consensus(message), outputs);
+        }
+        if let Some(batch) = output.write {
+            outputs.propose_control(convert_write(&batch));
+        }
+        Ok(has_output)
+    }
+}
+
+fn convert_write(batch: &WriteBatch) -> Control {
+    let entries = batch.entries.iter().map(decode_entry);
+    Control::WriteGlobalLog {
+        term: batch.hard_state.term,
+        vote: batch.hard_state.vote.map(RegionId),
+        first_index: batch.entries.first().map_or(0, |entry| entry.index),
+        entries: entries.collect::<Option<_>>().expect("entries are validated on arrival"),
+    }
+}

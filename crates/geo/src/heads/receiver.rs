@@ -1,0 +1,271 @@
+//! Verifies the heads of all other regions, and proposes to record them.
+
+use std::sync::Arc;
+
+use zledger_types::{
+    Alarm, AlarmKind, CertifiedHead, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
+};
+
+use super::certificates::CertificateCache;
+use super::chain::Chain;
+use super::rules;
+use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate};
+use crate::output::Outputs;
+
+/// The interval between records that no delivery needs, while the peer's accounts change. Each
+/// head costs about 800 bytes of log.
+const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
+/// The same while they do not.
+const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
+
+/// "Recorded" includes what is proposed and not yet committed, since no later command overtakes it.
+pub(crate) struct HeadReceiver {
+    region: RegionId,
+    certificates: CertificateCache,
+    /// Indexed by region. The region's own stays empty.
+    origins: Vec<Origin>,
+    /// The highest recorded head of each other region.
+    recorded: Cut,
+    /// Raised and not yet proposed.
+    new_alarms: Vec<Alarm>,
+}
+
+struct Origin {
+    epoch: Epoch,
+    chain: Chain,
+    /// With `recorded`, covers the dependencies of the chain's latest head.
+    dependencies: Cut,
+    /// The highest recorded head that was proven.
+    anchor: Option<Arc<CertifiedHead>>,
+    next_record_ms: u64,
+    has_alarm: bool,
+}
+
+impl HeadReceiver {
+    pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
+        let origins = view.peers.iter().zip(&view.foreign_heads.0).map(|(peer, highest)| {
+            let mut chain = Chain::default();
+            if let Some(anchor) = &peer.anchor {
+                chain.extend_proven(anchor, &[]).expect("the first head needs no proof");
+            }
+            highest.iter().for_each(|highest| chain.insert_relayed(highest));
+            Origin {
+                epoch,
+                chain,
+                dependencies: Cut::new(view.peers.len()),
+                anchor: peer.anchor.clone(),
+                next_record_ms: 0,
+                has_alarm: peer.alarm.is_some(),
+            }
+        });
+        Self {
+            region,
+            certificates: CertificateCache::new(genesis.clone()),
+            origins: origins.collect(),
+            recorded: view.foreign_heads.clone(),
+            new_alarms: Vec::new(),
+        }
+    }
+
+    pub fn has_alarm(&self, region: RegionId) -> bool {
+        self.origins[region.index()].has_alarm
+    }
+
+    pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
+        let Origin { epoch, chain, .. } = &self.origins[region.index()];
+        HeadCursor {
+            epoch: *epoch,
+            proven_height: chain.get_proven_height(),
+            unproven_heights: chain.list_unproven_heights(),
+        }
+    }
+
+    /// Notes a head of this region, whose certificate needs no check when a checkpoint repeats it.
+    pub fn handle_own_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.certificates.insert_verified(certified);
+    }
+
+    /// Returns the head if it extends the proven chain of `from`.
+    pub fn handle_update(
+        &mut self,
+        view: &RegionView,
+        from: RegionId,
+        update: HeadUpdate,
+    ) -> Option<Arc<CertifiedHead>> {
+        let HeadUpdate { epoch, head: certified, base_height, proof, dependencies } = update;
+        let proven_height = self.origins[from.index()].chain.get_proven_height();
+        let is_new = certified.head.region == from
+            && self.admit_head(&certified)
+            && !self.has_alarm(from)
+            && certified.head.height() > proven_height;
+        if !is_new {
+            return None;
+        }
+        let is_connected = base_height == proven_height;
+        if is_connected && self.admit_dependencies(view, &certified.head, &dependencies) {
+            let result = self.origins[from.index()].chain.extend_proven(&certified, &proof);
+            return result.map_err(|alarm| self.raise_alarm(alarm)).ok().map(|()| certified);
+        }
+        let origin = &mut self.origins[from.index()];
+        if epoch == origin.epoch {
+            origin.epoch = epoch.wrapping_add(1);
+        }
+        None
+    }
+
+    pub fn handle_proof(&mut self, from: RegionId, message: &ConsistencyProof) {
+        let ConsistencyProof { old_height, new_height, proof } = message;
+        let chain = &mut self.origins[from.index()].chain;
+        if let Err(alarm) = chain.prove_relayed(*old_height, *new_height, proof) {
+            self.raise_alarm(alarm);
+        }
+    }
+
+    /// Returns whether a head that came through another region is certified and valid. If it is
+    /// new, its origin will be asked for a proof.
+    pub fn admit_relayed(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        let is_admitted = self.admit_head(certified);
+        let region = certified.head.region;
+        if is_admitted && region != self.region && self.is_above_recorded(certified) {
+            self.origins[region.index()].chain.insert_relayed(certified);
+        }
+        is_admitted
+    }
+
+    /// Stops the channels with `alarm.region`.
+    pub fn raise_alarm(&mut self, alarm: Alarm) {
+        let Alarm { region, kind, .. } = alarm;
+        if region != self.region && !self.has_alarm(region) {
+            tracing::error!(%region, kind = kind.as_str(), "certified history contradicts itself");
+            self.origins[region.index()].has_alarm = true;
+            self.new_alarms.push(alarm);
+        }
+    }
+
+    /// Returns an anchor that covers parcel `index` of the region's `stream`, after recording a
+    /// new one if necessary.
+    pub fn acquire_anchor(
+        &mut self,
+        now: Now,
+        (region, stream): (RegionId, Stream),
+        index: u64,
+        outputs: &mut Outputs,
+    ) -> Option<Arc<CertifiedHead>> {
+        let own_index = self.region.index();
+        let covers_parcel = |certified: &&Arc<CertifiedHead>| {
+            certified.head.channels[own_index].get_tree(stream).size > index
+        };
+        let origin = &self.origins[region.index()];
+        if let Some(anchor) = origin.anchor.as_ref().filter(covers_parcel) {
+            return Some(anchor.clone());
+        }
+        let latest = origin.chain.get_recordable().filter(covers_parcel)?.clone();
+        self.record_head(now, latest.clone(), outputs);
+        Some(latest)
+    }
+
+    /// Proposes new alarms, and the heads whose record interval has passed.
+    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
+        for alarm in self.new_alarms.drain(..) {
+            outputs.propose_control(Control::RaiseAlarm(Arc::new(alarm)));
+        }
+        for index in 0..self.origins.len() {
+            if let Some(latest) = self.origins[index].get_due_head(now) {
+                self.record_head(now, latest, outputs);
+            }
+        }
+    }
+
+    fn record_head(&mut self, now: Now, head: Arc<CertifiedHead>, outputs: &mut Outputs) {
+        let index = head.head.region.index();
+        let dependencies = self.origins[index].dependencies.iter();
+        let dependencies: Vec<_> =
+            dependencies.filter(|it| self.is_above_recorded(it)).cloned().collect();
+        dependencies.iter().chain([&head]).for_each(|certified| self.recorded.raise(certified));
+        let origin = &mut self.origins[index];
+        origin.anchor = Some(head.clone());
+        origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
+        outputs.propose_control(Control::RecordHeads { head, dependencies });
+    }
+
+    fn is_above_recorded(&self, certified: &CertifiedHead) -> bool {
+        certified.head.height() > self.recorded.get_height(certified.head.region)
+    }
+
+    /// Returns whether the head is certified and valid. One that contradicts a known head raises
+    /// an alarm but is admitted, since an honest region may already depend on it.
+    fn admit_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        if !self.certificates.verify_certificate(certified) {
+            return false;
+        }
+        let region = certified.head.region;
+        if !rules::is_valid(&certified.head, self.origins.len()) {
+            let evidence = vec![certified.clone()];
+            self.raise_alarm(Alarm { region, kind: AlarmKind::InvalidHead, evidence });
+            return false;
+        }
+        if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
+            self.raise_alarm(alarm);
+        }
+        true
+    }
+
+    /// Stores `dependencies` if they are genuine and nothing else that `head` reacted to is missing.
+    fn admit_dependencies(
+        &mut self,
+        view: &RegionView,
+        head: &Head,
+        dependencies: &[Arc<CertifiedHead>],
+    ) -> bool {
+        if dependencies.len() >= self.origins.len() {
+            return false;
+        }
+        let mut cut = self.origins[head.region.index()].dependencies.clone();
+        self.recorded.iter().for_each(|recorded| cut.raise(recorded));
+        for certified in dependencies {
+            let Head { region, blocks, .. } = certified.head;
+            if region == self.region || region == head.region {
+                return false;
+            }
+            // Lower heads are neither stored nor worth their signature checks.
+            if blocks.size >= cut.get_height(region) && !self.admit_relayed(certified) {
+                return false;
+            }
+            cut.raise(certified);
+        }
+        let is_closed = self.is_closed(view, head, &cut);
+        if is_closed {
+            self.origins[head.region.index()].dependencies = cut;
+        }
+        is_closed
+    }
+
+    /// Returns whether `cut` and `view` include every hold and outcome that `head` consumed. It is
+    /// false on a deposed leader, whose view is behind its region.
+    fn is_closed(&self, view: &RegionView, head: &Head, cut: &Cut) -> bool {
+        (0..).map(RegionId).zip(&head.channels).all(|(region, side)| {
+            let (sent_count, decided_count) = if region == self.region {
+                let peer = &view.peers[head.region.index()];
+                (peer.sent_count, peer.decided_count)
+            } else {
+                let other = cut.get_head(region).map(|it| &it.channels[head.region.index()]);
+                other.map_or((0, 0), |other| (other.sent_count, other.decided_count))
+            };
+            self.has_alarm(region) || rules::is_caused_by(side, sent_count, decided_count)
+        })
+    }
+}
+
+impl Origin {
+    fn get_due_head(&self, now: Now) -> Option<Arc<CertifiedHead>> {
+        let latest = self.chain.get_recordable().filter(|_| !self.has_alarm)?;
+        let due_ms = match self.anchor.as_ref().map(|anchor| &anchor.head) {
+            Some(anchor) if anchor.height() == latest.head.height() => return None,
+            Some(anchor) if anchor.accounts_height == latest.head.accounts_height => {
+                self.next_record_ms + (IDLE_RECORD_INTERVAL_MS - ACTIVE_RECORD_INTERVAL_MS)
+            }
+            _ => self.next_record_ms,
+        };
+        (now.monotonic_ms() >= due_ms).then(|| latest.clone())
+    }
+}

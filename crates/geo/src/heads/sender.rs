@@ -1,0 +1,113 @@
+//! Sends this region's heads to one peer.
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_types::{CertifiedHead, Cut, Hash, Head, Lane, RegionId};
+
+use super::chain::MAX_UNPROVEN_COUNT;
+use crate::GatewayStore;
+use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message};
+use crate::output::Outputs;
+
+/// The state of one session's heads.
+pub(crate) struct HeadSender {
+    region: RegionId,
+    peer: RegionId,
+    epoch: Epoch,
+    /// The peer's proven height once it has received all that was sent.
+    base_height: u64,
+    /// The heads that were sent in this epoch: this region's last, and its dependencies.
+    sent: Cut,
+    /// The heights that the peer wants proven.
+    requested_heights: Vec<u64>,
+}
+
+impl HeadSender {
+    pub fn new(region: RegionId, peer: RegionId, cursor: &HeadCursor) -> Self {
+        let requested_heights = cursor.unproven_heights.iter().take(MAX_UNPROVEN_COUNT);
+        Self {
+            region,
+            peer,
+            epoch: cursor.epoch,
+            base_height: cursor.proven_height,
+            sent: Cut::new(0),
+            requested_heights: requested_heights.copied().collect(),
+        }
+    }
+
+    pub fn handle_cursor(&mut self, cursor: &HeadCursor) {
+        let restarted = Self::new(self.region, self.peer, cursor);
+        if cursor.epoch == self.epoch {
+            self.requested_heights = restarted.requested_heights;
+        } else {
+            *self = restarted;
+        }
+    }
+
+    /// Returns the head against which the peer can verify ranges.
+    pub fn get_shared_head(&self) -> Option<&Head> {
+        self.sent.get_head(self.region).filter(|head| head.height() == self.base_height)
+    }
+
+    /// Sends this region's head in `cut` if it is new, and the proofs that the peer asked for.
+    pub fn poll_messages(
+        &mut self,
+        cut: &Cut,
+        store: &impl GatewayStore,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        if let Some(head) = &cut.0[self.region.index()]
+            && head.head.height() > self.sent.get_height(self.region)
+        {
+            let update = self.create_update(head, cut, store)?;
+            outputs.send(self.peer, Lane::Control, &Message::Head(update));
+            self.base_height = self.base_height.max(head.head.height());
+            self.sent = cut.clone();
+        }
+        let Some(new_height) = self.get_shared_head().map(Head::height) else { return Ok(()) };
+        for old_height in self.requested_heights.extract_if(.., |height| *height <= new_height) {
+            let proof = prove_consistency(store, old_height, new_height)?;
+            let message = ConsistencyProof { old_height, new_height, proof };
+            outputs.send(self.peer, Lane::Control, &Message::Consistency(message));
+        }
+        Ok(())
+    }
+
+    /// A head below the peer's is sent too. The peer ignores it if this leader is merely deposed,
+    /// and raises an alarm if the region was rolled back.
+    fn create_update(
+        &self,
+        head: &Arc<CertifiedHead>,
+        cut: &Cut,
+        store: &impl GatewayStore,
+    ) -> io::Result<HeadUpdate> {
+        let dependencies = cut.iter().filter(|certified| {
+            let Head { region, blocks, .. } = certified.head;
+            let is_third_region = region != self.region && region != self.peer;
+            let is_sent =
+                self.get_shared_head().is_some() && blocks.size <= self.sent.get_height(region);
+            is_third_region && !is_sent
+        });
+        Ok(HeadUpdate {
+            epoch: self.epoch,
+            head: head.clone(),
+            base_height: self.base_height,
+            proof: prove_consistency(store, self.base_height, head.head.height())?,
+            dependencies: dependencies.cloned().collect(),
+        })
+    }
+}
+
+/// Returns an empty proof where none is needed or none exists.
+fn prove_consistency(
+    store: &impl GatewayStore,
+    old_height: u64,
+    new_height: u64,
+) -> io::Result<Vec<Hash>> {
+    if (1..new_height).contains(&old_height) {
+        store.prove_consistency(old_height, new_height)
+    } else {
+        Ok(Vec::new())
+    }
+}

@@ -1,0 +1,167 @@
+//! The wire format between the leaders of two regions.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{CertifiedHead, Hash, Lane, RegionId, ReplicaSignature, Stream};
+
+/// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
+/// from the reported cursor. Data echoes it, so that one gap causes one restart.
+pub(crate) type Epoch = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Status(Status),
+    Head(HeadUpdate),
+    Consistency(ConsistencyProof),
+    Range(ParcelRange),
+    /// An envelope from the sender to the recipient.
+    Direct(Content),
+    /// An envelope that passes through other regions.
+    Relayed(SignedEnvelope),
+}
+
+impl Format for Message {
+    const TAG: Tag = Tag::WanMessage;
+}
+
+/// A report, with the fields that order it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Status {
+    /// Identifies the sending gateway.
+    pub incarnation: u64,
+    /// Increases within an incarnation.
+    pub number: u64,
+    pub report: Report,
+}
+
+/// All that a region tells a peer about itself. Each report replaces the previous one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub heads: HeadCursor,
+    pub holds: StreamCursor,
+    pub outcomes: StreamCursor,
+    pub routes: Advertisement,
+}
+
+/// What the sender knows of the recipient's chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HeadCursor {
+    pub epoch: Epoch,
+    /// The highest head that was proven consistent, or 0.
+    pub proven_height: u64,
+    /// Heads that came through other regions, and that the recipient must prove consistent.
+    pub unproven_heights: Vec<u64>,
+}
+
+/// What the sender has received of one of the recipient's streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamCursor {
+    pub epoch: Epoch,
+    /// The first parcel that was not received.
+    pub next_index: u64,
+    /// The free buffer space for the ranges from `next_index` on.
+    pub window_bytes: u64,
+}
+
+/// The sender's distance vector.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Advertisement {
+    /// Whether the recipient's statuses reach the sender.
+    pub is_receiving: bool,
+    /// The hop count to each region, by routes that avoid the recipient.
+    pub distances: Vec<Option<u8>>,
+}
+
+/// The sender's newest head.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HeadUpdate {
+    pub epoch: Epoch,
+    pub head: Arc<CertifiedHead>,
+    /// The height that the recipient is expected to have proven.
+    pub base_height: u64,
+    /// Consistency from `base_height`. Empty unless `head` is higher.
+    pub proof: Vec<Hash>,
+    /// The heads of third regions that `head` depends on, less those sent earlier in the epoch.
+    pub dependencies: Vec<Arc<CertifiedHead>>,
+}
+
+/// The answer to one of [`HeadCursor::unproven_heights`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ConsistencyProof {
+    pub old_height: u64,
+    /// The height of a head that was sent before.
+    pub new_height: u64,
+    pub proof: Vec<Hash>,
+}
+
+/// Consecutive parcels of one stream. A range without parcels only shows the sender's position,
+/// which reveals the loss of the last range before a pause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ParcelRange {
+    pub stream: Stream,
+    pub epoch: Epoch,
+    pub first_index: u64,
+    /// The size of the stream's tree in the head that `proof` refers to.
+    pub tree_size: u64,
+    pub proof: Vec<Hash>,
+    /// The length of each parcel in `data`.
+    pub lengths: Vec<u32>,
+    /// The concatenated encodings.
+    pub data: Bytes,
+}
+
+impl ParcelRange {
+    /// The charge for each parcel's length, leaf hash and read, which limits ranges of tiny ones.
+    pub const PARCEL_OVERHEAD_BYTES: usize = 32;
+
+    /// Returns the share of the window that the range occupies.
+    pub fn get_window_cost(&self) -> u64 {
+        let overhead_bytes = self.lengths.len() * Self::PARCEL_OVERHEAD_BYTES;
+        (size_of::<Self>() + size_of_val(&*self.proof) + overhead_bytes + self.data.len()) as u64
+    }
+
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index.saturating_add(self.lengths.len() as u64)
+    }
+
+    /// Returns each parcel's encoding, or `None` if `lengths` does not partition `data`.
+    pub fn split_parcels(&self) -> Option<Vec<Bytes>> {
+        let mut rest = self.data.clone();
+        let parcels = (self.lengths.iter().map(|&length| length as usize))
+            .map(|length| (length <= rest.len()).then(|| rest.split_to(length)))
+            .collect::<Option<_>>()?;
+        rest.is_empty().then_some(parcels)
+    }
+}
+
+/// A payload that can be routed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Consensus(zledger_consensus::Message),
+    Application(Bytes),
+}
+
+/// What the origin of a relayed message signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub origin: RegionId,
+    pub destination: RegionId,
+    pub lane: Lane,
+    pub content: Content,
+}
+
+impl Format for Envelope {
+    const TAG: Tag = Tag::RelayedEnvelope;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedEnvelope {
+    pub envelope: Envelope,
+    /// By a replica of the origin.
+    pub signature: ReplicaSignature,
+    /// The number of regions that may still forward it.
+    pub hop_limit: u8,
+}

@@ -1,0 +1,201 @@
+//! The link to one other region: its sessions, statuses, streams and mode.
+//!
+//! The receiver drives each session. It sends a status, and the sender sends no head or range
+//! until the first one arrives, so every session resumes at the receiver's cursors.
+
+use std::io;
+
+use zledger_types::{
+    ChannelSummary, Control, Cut, Head, Lane, LinkSettings, Now, RegionId, RegionView, Stream,
+};
+
+use crate::GatewayStore;
+use crate::heads::{HeadReceiver, HeadSender};
+use crate::link::LinkMonitor;
+use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status};
+use crate::output::Outputs;
+use crate::stream::{StreamReceiver, StreamSender};
+
+/// The interval between statuses while the report does not change.
+const MAX_STATUS_INTERVAL_MS: u64 = 250;
+/// The interval while it does. Statuses are not on the path of a transfer.
+const MIN_STATUS_INTERVAL_MS: u64 = 20;
+
+pub(crate) struct Peer {
+    region: RegionId,
+    id: RegionId,
+    incarnation: u64,
+    /// The number of the last status sent.
+    status_number: u64,
+    pub link: LinkMonitor,
+    holds: StreamReceiver,
+    outcomes: StreamReceiver,
+    /// A flush's target count, and the size of the smallest known tree of holds that covers it.
+    flush_extent: (u64, u64),
+    session: Option<Session>,
+}
+
+#[derive(Default)]
+struct Session {
+    /// The last report sent, and its time.
+    last_report: Option<(Report, u64)>,
+    /// Present once the peer's first status has arrived.
+    senders: Option<Senders>,
+}
+
+struct Senders {
+    /// The incarnation and number of the last status received.
+    status_id: (u64, u64),
+    heads: HeadSender,
+    holds: StreamSender,
+    outcomes: StreamSender,
+}
+
+impl Peer {
+    pub fn new(
+        (region, id): (RegionId, RegionId),
+        incarnation: u64,
+        settings: LinkSettings,
+        view: &RegionView,
+        now: Now,
+    ) -> Self {
+        let view = &view.peers[id.index()];
+        let create_receiver =
+            |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
+        Self {
+            region,
+            id,
+            incarnation,
+            status_number: 0,
+            link: LinkMonitor::new(settings, view.link, now),
+            holds: create_receiver(Stream::Holds),
+            outcomes: create_receiver(Stream::Outcomes),
+            flush_extent: (0, 0),
+            session: None,
+        }
+    }
+
+    pub fn open_session(&mut self, now: Now) {
+        self.session = Some(Session::default());
+        self.link.handle_connected(now);
+    }
+
+    pub fn close_session(&mut self) {
+        self.session = None;
+    }
+
+    /// Returns the status's advertisement, unless the status is outdated.
+    pub fn handle_status(&mut self, status: Status) -> Option<Advertisement> {
+        let Status { incarnation, number, report } = status;
+        let senders = &mut self.session.as_mut()?.senders;
+        match senders.as_mut().filter(|senders| senders.status_id.0 == incarnation) {
+            Some(senders) if number <= senders.status_id.1 => return None,
+            Some(senders) => {
+                senders.status_id.1 = number;
+                senders.heads.handle_cursor(&report.heads);
+                senders.holds.handle_cursor(report.holds);
+                senders.outcomes.handle_cursor(report.outcomes);
+            }
+            None => {
+                *senders = Some(Senders {
+                    status_id: (incarnation, number),
+                    heads: HeadSender::new(self.region, self.id, &report.heads),
+                    holds: StreamSender::new(self.id, Stream::Holds, report.holds),
+                    outcomes: StreamSender::new(self.id, Stream::Outcomes, report.outcomes),
+                });
+            }
+        }
+        Some(report.routes)
+    }
+
+    pub fn handle_proven_head(&mut self, head: &Head) {
+        let summary = &head.channels[self.region.index()];
+        self.holds.handle_summary(summary);
+        self.outcomes.handle_summary(summary);
+    }
+
+    pub fn handle_range(&mut self, range: ParcelRange) {
+        match range.stream {
+            Stream::Holds => self.holds.handle_range(range),
+            Stream::Outcomes => self.outcomes.handle_range(range),
+        }
+    }
+
+    /// Proposes the link's new state and the parcels that are ready.
+    pub fn poll_commands(
+        &mut self,
+        now: Now,
+        view: &RegionView,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) {
+        let view = &view.peers[self.id.index()];
+        if let Some(state) = self.link.poll_state(now, view) {
+            tracing::info!(peer = %self.id, ?state, "link state changed");
+            outputs.propose_control(Control::SetLinkState(self.id, state));
+        }
+        self.outcomes.poll_deliveries(now, view, heads, outputs);
+        self.holds.poll_deliveries(now, view, heads, outputs);
+    }
+
+    /// Sends this region's head in `cut`, and the parcels that it covers.
+    pub fn poll_senders(
+        &mut self,
+        now: Now,
+        cut: &Cut,
+        store: &impl GatewayStore,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
+        senders.heads.poll_messages(cut, store, outputs)?;
+        let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
+        let summary = &head.channels[self.id.index()];
+        let outcome_count = summary.outcomes.size;
+        senders.outcomes.poll_ranges(now, (outcome_count, outcome_count), store, outputs)?;
+        let end_index = self.link.get_send_limit().map_or(summary.holds.size, |target_count| {
+            find_flush_end(&mut self.flush_extent, target_count, summary)
+        });
+        senders.holds.poll_ranges(now, (end_index, summary.holds.size), store, outputs)
+    }
+
+    /// Sends a status if one is due.
+    pub fn poll_status(
+        &mut self,
+        now: Now,
+        heads: &HeadReceiver,
+        create_advertisement: impl FnOnce() -> Advertisement,
+        outputs: &mut Outputs,
+    ) {
+        let Some(Session { last_report, .. }) = &mut self.session else { return };
+        let age_ms = last_report.as_ref().map_or(u64::MAX, |(_, time)| now.monotonic_ms() - time);
+        if age_ms < MIN_STATUS_INTERVAL_MS {
+            return;
+        }
+        let report = Report {
+            heads: heads.get_cursor(self.id),
+            holds: self.holds.get_cursor(),
+            outcomes: self.outcomes.get_cursor(),
+            routes: create_advertisement(),
+        };
+        let is_changed = last_report.as_ref().is_none_or(|(last, _)| *last != report);
+        if is_changed || age_ms >= MAX_STATUS_INTERVAL_MS {
+            *last_report = Some((report.clone(), now.monotonic_ms()));
+            self.status_number += 1;
+            let status =
+                Status { incarnation: self.incarnation, number: self.status_number, report };
+            outputs.send(self.id, Lane::Control, &Message::Status(status));
+        }
+    }
+}
+
+/// Converts a flush's `target_count` of holds into a count of parcels, without reading them: the
+/// first head that covers the target fixes the `extent`.
+fn find_flush_end(extent: &mut (u64, u64), target_count: u64, summary: &ChannelSummary) -> u64 {
+    if target_count <= summary.resolved_count {
+        return 0;
+    }
+    if extent.0 != target_count && summary.sent_count >= target_count {
+        *extent = (target_count, summary.holds.size);
+    }
+    if extent.0 == target_count { extent.1.min(summary.holds.size) } else { summary.holds.size }
+}
