@@ -109,7 +109,7 @@ impl<L: LogSource> Consensus<L> {
     /// Processes a message from member `from`. A malformed message is ignored.
     pub fn handle_message(&mut self, from: u8, message: Message) {
         let is_peer = from < self.config.member_count && from != self.config.member;
-        if !is_peer || !message.is_well_formed() {
+        if !is_peer || !message.is_well_formed() || self.election.is_draining(from) {
             return;
         }
         let Message { term, incarnation, trust, body } = message;

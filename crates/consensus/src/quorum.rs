@@ -75,10 +75,11 @@ impl QuorumRule {
         majority.saturating_sub(present).max(intersection.saturating_sub(reliable))
     }
 
-    /// Returns whether a member votes and campaigns. One that is behind does so only in a group of
-    /// two, which has no majority without it. The rule then rests on the other member alone.
+    /// Returns whether a member votes and campaigns. One that is behind does so only in an even
+    /// group, where half of the members intersect every majority but are not one. It can complete
+    /// that majority, and never replaces a reliable member. A group of two depends on this.
     pub fn is_voter(&self, trust: Trust) -> bool {
-        trust != Trust::Behind || self.member_count == 2
+        trust != Trust::Behind || self.member_count.is_multiple_of(2)
     }
 
     /// Returns the highest value that a quorum has reached, or 0.

@@ -13,6 +13,10 @@ use crate::{Config, LogSource, MAX_MEMBER_COUNT};
 /// is the least that leaves a whole tick between them.
 const FAILOVER_SPACING_TICKS: u32 = 2;
 
+/// For this many ticks after a disconnect, messages from that leader are taken to predate it. They
+/// would otherwise renew the lease of a dead leader, and cancel the failover.
+const DRAIN_TICKS: u32 = 2;
+
 pub(super) struct Election {
     random: Xoshiro256PlusPlus,
     timeout_ticks: usize,
@@ -26,6 +30,8 @@ pub(super) struct Election {
 /// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
 /// split vote, and with a pre-vote, which members that still hear the leader ignore.
 struct Failover {
+    leader: u8,
+    remaining_drain_ticks: u32,
     ticks_until_campaign: u32,
     /// The delay that lets a campaign in progress finish.
     retry_ticks: u32,
@@ -46,6 +52,11 @@ impl Election {
         }
     }
 
+    /// Returns whether messages from `member` are ignored, because it has just disconnected.
+    pub fn is_draining(&self, member: u8) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.leader == member && it.remaining_drain_ticks > 0)
+    }
+
     pub fn postpone_failover(&mut self) {
         if let Some(failover) = &mut self.failover {
             failover.ticks_until_campaign = failover.retry_ticks;
@@ -61,6 +72,7 @@ impl Election {
         self.failover.take_if(|failover| failover.remaining_ticks == 0);
         let Some(failover) = &mut self.failover else { return false };
         failover.remaining_ticks -= 1;
+        failover.remaining_drain_ticks = failover.remaining_drain_ticks.saturating_sub(1);
         failover.ticks_until_campaign -= 1;
         let is_due = failover.ticks_until_campaign == 0;
         if is_due {
@@ -73,6 +85,10 @@ impl Election {
 impl<L: LogSource> Consensus<L> {
     /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
     pub(super) fn tick_election(&mut self) {
+        // A candidate's timeout starts once its vote is durable and its requests are sent.
+        if self.raft.state == StateRole::Candidate && !self.is_term_durable() {
+            return;
+        }
         if self.raft.election_elapsed == 0 {
             let minimum = self.config.election_ticks as u64;
             self.election.timeout_ticks =
@@ -92,8 +108,22 @@ impl<L: LogSource> Consensus<L> {
         self.raft.election_elapsed = 0;
         self.raft.leader_id = raft::INVALID_ID;
         self.election.grants = Default::default();
-        if self.is_voter() {
+        if !self.is_voter() {
+            return;
+        }
+        if self.config.member_count == 1 {
+            self.run_raft(|raft| raft.become_candidate());
+        } else {
             self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    /// Completes the election in a group of one. raft-rs would lead before its term is durable, and
+    /// so lead the same term again after a crash.
+    pub(super) fn finish_unopposed_election(&mut self) {
+        let is_unopposed = self.config.member_count == 1 && self.raft.state == StateRole::Candidate;
+        if is_unopposed && self.is_term_durable() {
+            self.run_raft(|raft| raft.become_leader());
         }
     }
 
@@ -104,6 +134,8 @@ impl<L: LogSource> Consensus<L> {
         let offset_ticks = u32::from(rank) * FAILOVER_SPACING_TICKS;
         self.raft.leader_id = raft::INVALID_ID;
         self.election.failover = Some(Failover {
+            leader,
+            remaining_drain_ticks: DRAIN_TICKS,
             ticks_until_campaign: 1 + offset_ticks,
             retry_ticks: heartbeat_ticks.saturating_mul(2).saturating_add(offset_ticks),
             remaining_ticks: election_ticks,
@@ -173,6 +205,10 @@ impl<L: LogSource> Consensus<L> {
         } else {
             Default::default()
         }
+    }
+
+    fn is_term_durable(&self) -> bool {
+        self.writes.get_durable_state().term == self.raft.term
     }
 
     fn is_voter(&self) -> bool {

@@ -18,6 +18,7 @@ impl<L: LogSource> Consensus<L> {
         if self.rejoin.is_admitted_by(self.writes.get_durable_state().commit_index) {
             self.rejoin.mark_proven();
         }
+        self.finish_unopposed_election();
     }
 
     /// Returns a batch if there are new entries, a new term or vote, or a completed rejoin. A new
