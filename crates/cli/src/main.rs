@@ -4,6 +4,7 @@
 //! own runtime, because the server, the load generator and the one-shot clients need different
 //! thread counts.
 
+mod client;
 mod dev;
 
 use std::process::ExitCode;
@@ -23,6 +24,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Open, show, freeze, close and fund accounts
+    Account(client::account::Arguments),
+    /// Send, show and prove transfers
+    Transfer(client::transfer::Arguments),
+    /// Show every replica and link
+    Status(client::status::Arguments),
+    /// Print the reconciliation report and check its equations
+    Reconcile(client::reconcile::Arguments),
     /// Run a local cluster and inject faults into it
     Dev(dev::Arguments),
 }
@@ -39,6 +48,10 @@ fn main() -> ExitCode {
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
+        Command::Account(arguments) => client::account::run(arguments),
+        Command::Transfer(arguments) => client::transfer::run(arguments),
+        Command::Status(arguments) => client::status::run(arguments),
+        Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
     }
 }

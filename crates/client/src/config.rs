@@ -1,18 +1,9 @@
-//! The client's configuration and TLS setup.
+//! The client's configuration.
 
-use std::{
-    collections::BTreeMap,
-    fmt::Display,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
-use rustls::{
-    RootCertStore,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-};
 use tokio_rustls::TlsConnector;
+use zledger_config::{ClusterFile, Credential, load_client_tls};
 
 use crate::Error;
 
@@ -52,39 +43,23 @@ impl ClientConfig {
         }
     }
 
+    /// Builds the configuration of the credential called `name` in `cluster`, such as `bank-17`.
+    pub fn from_cluster_file(cluster: &ClusterFile, name: &str) -> Result<Self, Error> {
+        let Credential { certificate, key } = cluster.credentials.get(name).ok_or_else(|| {
+            Error::InvalidArgument(format!("the cluster file has no credential {name:?}"))
+        })?;
+        let regions = cluster.regions.iter().map(|(name, region)| {
+            (name.clone(), region.replicas.iter().map(|replica| replica.url.clone()).collect())
+        });
+        Ok(Self::new(&cluster.ca_certificate, certificate, key, regions.collect()))
+    }
+
     pub(crate) fn build_tls_connector(&self) -> Result<TlsConnector, Error> {
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(&self.ca_certificate)? {
-            roots.add(certificate).map_err(|error| describe_error(&self.ca_certificate, error))?;
-        }
-        let key = PrivateKeyDer::from_pem_file(&self.key)
-            .map_err(|error| describe_error(&self.key, error))?;
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds without cmake"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default protocol versions")
-            .with_root_certificates(roots)
-            .with_client_auth_cert(read_certificates(&self.certificate)?, key)
-            .map_err(|error| describe_error(&self.certificate, error))?;
+        let credential =
+            Credential { certificate: self.certificate.clone(), key: self.key.clone() };
+        let mut tls = load_client_tls(&self.ca_certificate, &credential)
+            .map_err(|error| Error::InvalidArgument(error.to_string()))?;
         tls.alpn_protocols = vec![b"h2".to_vec()];
         Ok(TlsConnector::from(Arc::new(tls)))
     }
-}
-
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| describe_error(path, error))?;
-    if certificates.is_empty() {
-        return Err(describe_error(path, "it holds no PEM certificate"));
-    }
-    Ok(certificates)
-}
-
-fn describe_error(path: &Path, cause: impl Display) -> Error {
-    Error::InvalidArgument(format!("cannot load {}: {cause}", path.display()))
 }

@@ -1,0 +1,71 @@
+//! The commands that call the HTTP API, and the options that they share.
+
+pub mod account;
+mod checkpoint_file;
+mod output;
+pub mod reconcile;
+pub mod status;
+pub mod transfer;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use zledger_client::{Client, ClientConfig, api::AccountId};
+use zledger_config::ClusterFile;
+
+/// How to reach the cluster, and how to print the result.
+#[derive(Args)]
+struct Options {
+    /// The cluster file, or the directory that contains cluster.json
+    #[arg(long, global = true, env = "ZLEDGER_CLUSTER", default_value = ClusterFile::FILE_NAME)]
+    cluster: PathBuf,
+    /// A credential of the cluster file, such as bank-17 [default: the one the command needs]
+    #[arg(long, global = true, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
+    credential: Option<String>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Stop retrying after this many seconds
+    #[arg(long, global = true, default_value_t = 10, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+/// A client with the cluster file and credential that it was built from.
+struct Session {
+    client: Client,
+    cluster: ClusterFile,
+    credential_name: String,
+}
+
+impl Options {
+    fn get_cluster_path(&self) -> PathBuf {
+        match self.cluster.is_dir() {
+            true => self.cluster.join(ClusterFile::FILE_NAME),
+            false => self.cluster.clone(),
+        }
+    }
+
+    /// Uses `default_credential` unless `--credential` is given.
+    fn open_session(&self, default_credential: &str) -> Result<Session> {
+        let cluster = ClusterFile::load(&self.get_cluster_path())
+            .context("cannot load the cluster file; pass it with --cluster")?;
+        let credential_name = self.credential.as_deref().unwrap_or(default_credential).to_owned();
+        let config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
+        let client = Client::new(&config)?.with_timeout(Duration::from_secs(self.timeout.into()));
+        Ok(Session { client, cluster, credential_name })
+    }
+
+    /// Uses the credential of the bank that owns `account` unless `--credential` is given.
+    fn open_owner_session(&self, account: &AccountId) -> Result<Session> {
+        let bank = account.split(':').nth(1);
+        let bank =
+            bank.with_context(|| format!("account id {account:?} is not REGION:BANK:NUMBER"))?;
+        self.open_session(&format!("bank-{bank}"))
+    }
+}
+
+fn run_to_completion(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,67 @@
+//! Prints documents as JSON or as text.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use zledger_client::api::{Outcome, OutcomeStatus, Position, Reason};
+
+/// Prints `document` if `json` is set, and `text` otherwise.
+pub fn print_document(json: bool, document: &impl Serialize, text: &str) -> Result<()> {
+    let output = if json { &serde_json::to_string_pretty(document)? } else { text.trim_end() };
+    match writeln!(io::stdout(), "{output}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Prints `outcome`, and fails if the request was rejected or refunded.
+pub fn print_outcome<Id: Display + Serialize>(json: bool, outcome: &Outcome<Id>) -> Result<()> {
+    let status = format_status(outcome.status, outcome.reason);
+    let fields = [
+        ("id", Some(outcome.id.to_string())),
+        ("status", Some(status.clone())),
+        ("position", Some(format_position(&outcome.position))),
+    ];
+    print_document(json, outcome, &format_fields(fields))?;
+    if matches!(outcome.status, OutcomeStatus::Rejected | OutcomeStatus::Refunded) {
+        bail!("the request for {} was {status}", outcome.id);
+    }
+    Ok(())
+}
+
+pub fn format_status(status: OutcomeStatus, reason: Option<Reason>) -> String {
+    reason.map_or_else(|| status.to_string(), |reason| format!("{status} ({reason})"))
+}
+
+pub fn format_position(Position { region, height, index }: &Position) -> String {
+    format!("{region}, height {height}, index {index}")
+}
+
+/// Formats one line for each field that has a value.
+pub fn format_fields<const N: usize>(fields: [(&str, Option<String>); N]) -> String {
+    align_columns(
+        fields.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).collect(),
+    )
+}
+
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    align_columns([header.map(str::to_owned)].into_iter().chain(rows).collect())
+}
+
+fn align_columns<const N: usize>(rows: Vec<[String; N]>) -> String {
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(format_row).collect()
+}

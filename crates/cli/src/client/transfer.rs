@@ -1,0 +1,162 @@
+//! `zledger transfer`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use jiff::Timestamp;
+use zledger_client::{
+    Client,
+    api::{AccountId, Amount, Currency, TransferRequest, Uuid},
+};
+
+use super::{
+    Options,
+    output::{format_fields, format_position, format_status, print_document, print_outcome},
+    run_to_completion,
+};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Send a transfer
+    Send(SendArguments),
+    /// Show a transfer and its current status
+    Show(TransferKey),
+    /// Fetch a transfer's proof, for `audit verify-proof`
+    Proof(ProofArguments),
+}
+
+#[derive(Args)]
+struct SendArguments {
+    /// The payer, as REGION:BANK:NUMBER
+    debit_account: AccountId,
+    /// The payee, as REGION:BANK:NUMBER
+    credit_account: AccountId,
+    /// A decimal amount, such as 125.50
+    #[arg(allow_negative_numbers = true)]
+    amount: Amount,
+    /// The currency of both accounts
+    currency: Currency,
+    /// The idempotency key. Pass the same one to resend [default: random]
+    #[arg(long)]
+    id: Option<Uuid>,
+    /// Free text for the receiving bank
+    #[arg(long)]
+    reference: Option<String>,
+    /// The RFC 3339 time after which the payee's region refuses the credit
+    #[arg(long)]
+    deadline: Option<Timestamp>,
+}
+
+#[derive(Args)]
+struct TransferKey {
+    /// The transfer's id
+    id: Uuid,
+    /// The sending bank [default: the credential's]
+    #[arg(long)]
+    bank: Option<u16>,
+    /// The debit account's region [default: the sending bank's home region]
+    #[arg(long)]
+    region: Option<String>,
+}
+
+#[derive(Args)]
+struct ProofArguments {
+    #[command(flatten)]
+    key: TransferKey,
+    /// The checkpoint to prove against [default: the latest]
+    #[arg(long)]
+    checkpoint: Option<u64>,
+    /// Write the proof to this file and print a summary [default: print the proof]
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
+    run_to_completion(async {
+        match command {
+            Command::Send(arguments) => send_transfer(&options, arguments).await,
+            Command::Show(key) => show_transfer(&options, key).await,
+            Command::Proof(arguments) => fetch_proof(&options, arguments).await,
+        }
+    })
+}
+
+async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()> {
+    let SendArguments { debit_account, credit_account, amount, currency, id, reference, deadline } =
+        arguments;
+    let client = options.open_owner_session(&debit_account)?.client;
+    let id = id.unwrap_or_else(Uuid::new_v4);
+    let request = TransferRequest {
+        id,
+        debit_account,
+        credit_account,
+        amount,
+        currency,
+        reference,
+        deadline,
+    };
+    let outcome = client.send_transfer(&request).await.context(format!("transfer {id}"))?;
+    print_outcome(options.json, &outcome)
+}
+
+async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
+    let (client, region) = key.resolve_route(options)?;
+    let transfer = client.get_transfer(&region, key.id, key.bank).await?;
+    let fields = [
+        ("id", Some(transfer.id.to_string())),
+        ("status", Some(format_status(transfer.status, transfer.reason))),
+        ("debit_account", Some(transfer.debit_account.to_string())),
+        ("credit_account", Some(transfer.credit_account.to_string())),
+        ("amount", Some(format!("{} {}", transfer.amount, transfer.currency))),
+        ("reference", transfer.reference.clone()),
+        ("deadline", transfer.deadline.map(|time| time.to_string())),
+        ("position", Some(format_position(&transfer.position))),
+    ];
+    print_document(options.json, &transfer, &format_fields(fields))
+}
+
+async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()> {
+    let ProofArguments { key, checkpoint, output } = arguments;
+    let (client, region) = key.resolve_route(options)?;
+    let proof = client.get_proof(&region, key.id, key.bank, checkpoint).await?;
+    for region in &proof.unavailable_regions {
+        eprintln!("warning: region {region} is unreachable, so the proof lacks its step");
+    }
+    if let Some(path) = &output {
+        std::fs::write(path, serde_json::to_string_pretty(&proof)? + "\n")
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let steps: Vec<_> =
+        proof.steps.iter().map(|step| format!("{} in {}", step.kind, step.region)).collect();
+    let fields = [
+        ("checkpoint", Some(proof.checkpoint.to_string())),
+        ("root", Some(proof.root.clone())),
+        ("steps", Some(steps.join(", "))),
+    ];
+    print_document(options.json || output.is_none(), &proof, &format_fields(fields))
+}
+
+impl TransferKey {
+    /// Returns the client and the region to ask.
+    fn resolve_route(&self, options: &Options) -> Result<(Client, String)> {
+        let credential_bank = || options.credential.as_ref()?.strip_prefix("bank-")?.parse().ok();
+        let bank = self.bank.or_else(credential_bank);
+        let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
+        let session = options.open_session(&format!("bank-{bank}"))?;
+        let mut regions = session.cluster.regions.into_iter();
+        let home_region = regions.find(|(_, region)| region.banks.contains(&bank));
+        let region = self.region.clone().or(home_region.map(|(name, _)| name));
+        let region =
+            region.with_context(|| format!("bank {bank} has no home region; pass --region"))?;
+        Ok((session.client, region))
+    }
+}
