@@ -119,8 +119,10 @@ fn wiped_member_does_not_count_toward_a_commit() {
 fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
     for has_rejoined in [true, false] {
         let mut cluster = Cluster::start(Options::new(3));
-        let (_, followers) = cluster.get_roles();
+        let (leader, followers) = cluster.get_roles();
         let replaced = followers[0];
+        (0..200).for_each(|_| _ = cluster.propose(leader, 1000));
+        cluster.commit_proposal();
         cluster.replace_disk(replaced, Disk::format(DiskOrigin::Replaced));
         cluster.start_members(&[replaced]);
         // The copied log includes the rejoin entry of the member's first incarnation.
@@ -163,4 +165,23 @@ fn restored_leader_cannot_lead_its_term_again() {
     cluster.start_members(&[leader]);
     (0..60).for_each(|_| cluster.get_process(leader).consensus.tick());
     cluster.assert_convergence();
+}
+
+#[test]
+fn votes_for_an_earlier_incarnation_do_not_elect_a_restored_member() {
+    let mut cluster = Cluster::format(Options::new(3));
+    cluster.capture = Some(Vec::new());
+    cluster.start_members(&[0, 1, 2]);
+    cluster.assert_convergence();
+    let (leader, _) = cluster.get_roles();
+    cluster.replace_disk(leader, Disk::format(DiskOrigin::Existing));
+    cluster.cut_power(&[leader]);
+    cluster.partition(&[leader]);
+    cluster.start_members(&[leader]);
+    cluster.run_ticks(60);
+    for packet in cluster.capture.take().unwrap().into_iter().filter(|it| it.to == leader) {
+        cluster.deliver(packet);
+        cluster.run_step();
+        assert!(!cluster.get_status(leader).is_leader);
+    }
 }

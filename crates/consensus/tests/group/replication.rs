@@ -129,3 +129,21 @@ fn read_error_is_returned_from_every_later_poll() {
     cluster.get_disk(leader).is_unreadable = false;
     assert!(process.consensus.poll_output().is_err());
 }
+
+#[test]
+fn entries_of_an_earlier_term_commit_only_with_one_of_the_current_term() {
+    let options = Options { max_message_bytes: 0, max_inflight_messages: 1, ..Options::new(3) };
+    let mut cluster = Cluster::start(options);
+    let (leader, followers) = cluster.get_roles();
+    let commit_index = cluster.get_status(leader).commit_index;
+    cluster.crash_members(&followers);
+    (0..5).for_each(|_| _ = cluster.propose(leader, 8));
+    cluster.wait_until(|cluster| cluster.find_leader().is_none());
+    cluster.start_members(&followers[..1]);
+    cluster.wait_until(|cluster| cluster.get_status(leader).commit_index > commit_index);
+    let status = cluster.get_status(leader);
+    assert_eq!(
+        (status.commit_index, status.term_start_index),
+        (commit_index + 6, commit_index + 6)
+    );
+}
