@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clap::{Parser, Subcommand};
 use common::{Leader, Network};
+use tokio::sync::oneshot;
 use tokio::time::{interval, sleep};
 use zledger_testbed::relay::LinkConditions;
 use zledger_wan::{Lane, WanEvent};
 
 const MESSAGE_BYTES: usize = 256_000;
-const MAX_QUEUED_BYTES: usize = 48_000_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -41,6 +41,9 @@ enum Workload {
     Bulk {
         #[arg(long, default_value_t = 200)]
         megabytes: usize,
+        /// The most unacknowledged data.
+        #[arg(long, default_value_t = 120)]
+        queue_megabytes: usize,
         /// Switches between `rtt_ms` and this round trip every 4 s.
         #[arg(long)]
         alternate_rtt_ms: Option<f64>,
@@ -72,8 +75,8 @@ async fn main() {
     });
     tokio::join!(first.expect_connected(), second.expect_connected());
     match arguments.workload {
-        Workload::Bulk { megabytes, alternate_rtt_ms } => tokio::select! {
-            () = measure_bulk(&network, [first, second], megabytes) => {}
+        Workload::Bulk { megabytes, queue_megabytes, alternate_rtt_ms } => tokio::select! {
+            () = measure_bulk(&network, [first, second], megabytes, queue_megabytes) => {}
             () = alternate_rtt(&network, alternate_rtt_ms.unwrap_or(rtt_ms)) => {}
         },
         Workload::Latency { seconds } => measure_latency(&first, second, seconds).await,
@@ -92,10 +95,17 @@ async fn alternate_rtt(network: &Network, mut rtt_ms: f64) {
     }
 }
 
-async fn measure_bulk(network: &Network, leaders: [Leader; 2], megabytes: usize) {
+async fn measure_bulk(
+    network: &Network,
+    leaders: [Leader; 2],
+    megabytes: usize,
+    queue_megabytes: usize,
+) {
     let start = Instant::now();
     let message_count = megabytes * 1_000_000 / MESSAGE_BYTES;
-    let [first, second] = leaders.map(|leader| tokio::spawn(exchange_bulk(leader, message_count)));
+    let [first, second] = leaders.map(|leader| {
+        tokio::spawn(exchange_bulk(leader, message_count, queue_megabytes * 1_000_000))
+    });
     let (first, second) = (first.await.unwrap(), second.await.unwrap());
     let seconds = start.elapsed().as_secs_f64();
     let statistics = network.relay.get_statistics();
@@ -108,7 +118,11 @@ async fn measure_bulk(network: &Network, leaders: [Leader; 2], megabytes: usize)
 }
 
 /// Returns the endpoint, which must outlive the other direction, and the probe round trips.
-async fn exchange_bulk(mut leader: Leader, message_count: usize) -> (Leader, Vec<Duration>) {
+async fn exchange_bulk(
+    mut leader: Leader,
+    message_count: usize,
+    queue_bytes: usize,
+) -> (Leader, Vec<Duration>) {
     let payload = Bytes::from(vec![1; MESSAGE_BYTES]);
     let (mut sent_count, mut received_count, mut round_trips) = (0, 0, Vec::new());
     let mut timer = interval(Duration::from_millis(2));
@@ -116,7 +130,7 @@ async fn exchange_bulk(mut leader: Leader, message_count: usize) -> (Leader, Vec
         tokio::select! {
             _ = timer.tick() => {
                 let session = leader.wan.get_statistics()[0].session.expect("the session ended");
-                let free_bytes = MAX_QUEUED_BYTES.saturating_sub(session.queued_bytes[Lane::Bulk as usize]);
+                let free_bytes = queue_bytes.saturating_sub(session.queued_bytes[Lane::Bulk as usize]);
                 let count = (free_bytes / MESSAGE_BYTES).min(message_count - sent_count);
                 (0..count).for_each(|_| leader.send(Lane::Bulk, payload.clone()));
                 sent_count += count;
@@ -163,23 +177,33 @@ async fn measure_latency(sender: &Leader, mut receiver: Leader, seconds: u64) {
 async fn measure_outage(network: &Network, leaders: [Leader; 2], duration: Duration) {
     sleep(Duration::from_secs(1)).await;
     network.set_cut(true);
-    let tasks = leaders.map(|mut leader| {
-        tokio::spawn(async move {
-            loop {
-                (0..MAX_QUEUED_BYTES / 1000).for_each(|_| leader.send(Lane::Bulk, vec![0; 1000]));
-                match leader.receive_event().await {
-                    WanEvent::Message { .. } => return (Instant::now(), leader),
-                    _ => leader.expect_connected().await,
-                }
-            }
-        })
+    let [first, second] = leaders.map(|leader| {
+        let (sender, first_arrival) = oneshot::channel();
+        tokio::spawn(send_backlog_per_session(leader, sender));
+        first_arrival
     });
     sleep(duration).await;
     network.set_cut(false);
     let heal = Instant::now();
-    let [first, second] = tasks;
-    let (first, second) = (first.await.unwrap(), second.await.unwrap());
-    println!("data resumed after {:.0?} and {:.0?}", first.0 - heal, second.0 - heal);
+    let [first, second] = [first.await, second.await].map(|time| time.unwrap() - heal);
+    println!("data resumed after {} ms and {} ms", first.as_millis(), second.as_millis());
+}
+
+/// Sends one small message and a backlog in every session, and reports the first arrival.
+async fn send_backlog_per_session(mut leader: Leader, first_arrival: oneshot::Sender<Instant>) {
+    let mut first_arrival = Some(first_arrival);
+    let payload = Bytes::from(vec![0; MESSAGE_BYTES]);
+    loop {
+        leader.send(Lane::Bulk, "first");
+        sleep(Duration::from_millis(10)).await;
+        (0..200).for_each(|_| leader.send(Lane::Bulk, payload.clone()));
+        while let WanEvent::Message { .. } = leader.receive_event().await {
+            if let Some(sender) = first_arrival.take() {
+                sender.send(Instant::now()).unwrap();
+            }
+        }
+        leader.expect_connected().await;
+    }
 }
 
 fn format_percentiles(mut samples: Vec<Duration>) -> String {

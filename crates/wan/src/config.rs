@@ -36,12 +36,13 @@ pub struct WanConfig {
 pub struct PeerRegion {
     /// Its index.
     pub region: u8,
-    /// The provisioned rate toward it. A session starts at this rate and never exceeds it.
+    /// The provisioned rate toward it. A session starts at this rate, and slows down only if the
+    /// link proves slower.
     ///
-    /// 0 switches to BBR, which needs no configured rate. That is off by default because BBR takes
-    /// seconds to reach full speed and fills the bottleneck queue, which inflates probe round
-    /// trips. Use it where the rate is unknown or shared with other traffic. See
-    /// `journal/wan-transport.md`.
+    /// 0 switches to BBR, which needs no configured rate, and disables the duplication of small
+    /// messages. That is off by default because BBR takes twice as long for a 200 MB backlog and
+    /// fills the bottleneck queue, which inflates probe round trips. Use it where the rate is
+    /// unknown. See `journal/wan-transport.md`.
     pub bandwidth_mbit: u32,
     /// Its replicas, in index order.
     pub replicas: Vec<PeerReplica>,

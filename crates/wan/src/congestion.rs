@@ -9,7 +9,7 @@ mod round;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
@@ -20,8 +20,6 @@ use round::RoundRecorder;
 
 const PACKET_BYTES: u64 = DATAGRAM_BYTES as u64;
 const MIN_WINDOW: u64 = 16 * PACKET_BYTES;
-/// quinn paces at this multiple of window / smoothed round trip.
-const QUINN_PACING_GAIN: f64 = 1.25;
 /// The share of the configured rate that is left after IP and UDP headers.
 const PAYLOAD_SHARE: f64 = 0.98;
 
@@ -35,7 +33,6 @@ impl ControllerFactory for RateControllerFactory {
         Box::new(RateController {
             estimator: RateEstimator::new(bytes_per_second),
             recorder: RoundRecorder::new(now),
-            smoothed_rtt: Duration::ZERO,
             in_flight: 0,
             last_sent: now,
         })
@@ -46,7 +43,6 @@ impl ControllerFactory for RateControllerFactory {
 struct RateController {
     estimator: RateEstimator,
     recorder: RoundRecorder,
-    smoothed_rtt: Duration,
     /// Exact after each acknowledgement, and an overestimate in between.
     in_flight: u64,
     last_sent: Instant,
@@ -58,8 +54,7 @@ impl Controller for RateController {
         self.last_sent = now;
     }
 
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
-        self.smoothed_rtt = rtt.get();
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         self.estimator.record_rtt(now - sent);
         if let Some(round) = self.recorder.record_acknowledgement(now, sent, bytes) {
             self.estimator.record_round(&round);
@@ -79,19 +74,13 @@ impl Controller for RateController {
 
     fn window(&self) -> u64 {
         let limit = (self.estimator.get_window() as u64).max(MIN_WINDOW);
-        if self.in_flight + MIN_WINDOW <= limit {
-            // At the full window, quinn would send a burst 25% faster than the link, and queue a
-            // fifth of a round trip at the bottleneck. A smaller window makes it pace at the rate.
-            let rate = self.estimator.get_rate();
-            let paced = (rate * self.smoothed_rtt.as_secs_f64() / QUINN_PACING_GAIN) as u64;
-            paced.clamp(self.in_flight + MIN_WINDOW, limit)
-        } else if self.last_sent.elapsed() >= KEEP_ALIVE_INTERVAL / 2 {
-            // If an outage loses a whole window, quinn waits for a timeout that backs off to
-            // seconds. Letting keep-alives through detects the end of the outage at once.
-            limit.max(self.in_flight + 3 * PACKET_BYTES)
-        } else {
-            limit
+        let keep_alive_window = self.in_flight + 3 * PACKET_BYTES;
+        // If an outage loses a whole window, quinn waits for a timeout that backs off to seconds.
+        // Letting keep-alives exceed the window detects the end of the outage at once.
+        if keep_alive_window > limit && self.last_sent.elapsed() >= KEEP_ALIVE_INTERVAL / 2 {
+            return keep_alive_window;
         }
+        limit
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -55,6 +55,8 @@ pub(crate) enum SessionError {
     Read(#[from] quinn::ReadToEndError),
     #[error("cannot send a probe: {0}")]
     Probe(#[from] quinn::SendDatagramError),
+    #[error(transparent)]
+    Task(#[from] tokio::task::JoinError),
     #[error("the certificate identifies (region, replica) {actual:?}, expected {expected}")]
     Identity { actual: Option<(u8, u8)>, expected: String },
     #[error("protocol violation: {0}")]

@@ -41,7 +41,6 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 
 pub use config::{Identify, PeerRegion, PeerReplica, WanConfig};
-use endpoint::Peer;
 pub use error::StartError;
 pub use lane::{Lane, MAX_MESSAGE_BYTES};
 use link::{Link, LinkHandle};
@@ -133,7 +132,7 @@ impl Wan {
         let mut links = BTreeMap::new();
         let mut acceptors = BTreeMap::new();
         for peer in peers {
-            let Peer { region, .. } = peer;
+            let region = peer.region;
             let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
             let (link, handle) = Link::new(peer, incoming, on_event.clone());
             runtime.spawn(link.run(activation.subscribe()));

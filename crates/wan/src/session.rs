@@ -129,7 +129,9 @@ impl Session {
                 },
                 _ = self.probe_timer.tick() => self.handle_probe_timer(),
                 Some(error) = self.failure.recv() => Err(error),
-                Some(result) = self.tasks.join_next() => result.expect("a session task panicked"),
+                Some(result) = self.tasks.join_next() => {
+                    result.unwrap_or_else(|error| Err(error.into()))
+                }
                 Some(segment) = self.segments.recv() => self.handle_segment(segment, on_event),
             };
             if let Err(error) = result {

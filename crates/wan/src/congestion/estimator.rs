@@ -60,10 +60,6 @@ impl RateEstimator {
         }
     }
 
-    pub fn get_rate(&self) -> f64 {
-        self.rate
-    }
-
     /// Returns the bytes in flight that sustain the rate without a queue.
     pub fn get_window(&self) -> f64 {
         self.rate * self.base_rtt.unwrap_or_default().max(MIN_WINDOW_DURATION).as_secs_f64()
@@ -219,6 +215,6 @@ mod tests {
         let round =
             Round { acknowledged_bytes: 30_000, lost_bytes: 30_000, min_rtt, delivery_rate: 1e5 };
         estimator.record_round(&round);
-        assert_eq!(estimator.get_rate(), CONFIGURED_RATE);
+        assert_eq!(estimator.rate, CONFIGURED_RATE);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes, BytesMut};
-use quinn::Connection;
+use quinn::{Connection, ReadToEndError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -23,13 +23,12 @@ pub(crate) async fn receive_segments(
     segments: mpsc::Sender<Segment>,
 ) -> Result<(), SessionError> {
     connection.set_max_concurrent_uni_streams(STREAM_LIMIT.into());
-    let mut readers = JoinSet::new();
+    let mut readers = JoinSet::<Result<Vec<u8>, ReadToEndError>>::new();
     loop {
         tokio::select! {
             biased;
             Some(result) = readers.join_next() => {
-                let bytes: Result<Vec<u8>, _> = result.expect("a stream reader panicked");
-                if segments.send(Segment::decode(bytes?.into())?).await.is_err() {
+                if segments.send(Segment::decode(Bytes::from(result??))?).await.is_err() {
                     return Ok(());
                 }
             }
