@@ -1,1 +1,47 @@
 //! One replica, composed from the protocol and storage crates.
+//!
+//! A replica is a set of [`Actor`]s that exchange [`Effect`]s, and a [`Service`] that answers
+//! clients. None of them reads a clock, opens a socket or starts a thread: a driver supplies
+//! those through [`Ports`], and storage through [`zledger_storage::Disk`]. The server gives each
+//! actor a thread; a simulator can run them all on one.
+//!
+//! ```text
+//! Service -> Node -> LogHost                  ordering and durability
+//!             |
+//!          Executor -> History -> Service     execution, then the answer
+//!             |
+//!          GatewayHost, MirrorHost            other regions
+//!          Maintenance                        snapshots and indexes
+//! ```
+
+mod actor;
+mod calls;
+mod certifier;
+mod context;
+mod executor;
+mod gateway_host;
+mod history;
+mod identity;
+mod log_host;
+mod maintenance;
+mod message;
+mod mirror_host;
+mod node;
+mod replica;
+mod service;
+mod settings;
+
+pub use actor::{Actor, Effect, Ports, WanCommand};
+pub use calls::{CallHost, CallInput};
+pub use executor::{Executor, ExecutorInput};
+pub use gateway_host::{GatewayHost, GatewayInput, WanInput};
+pub use identity::format_directory;
+pub use log_host::{LogHost, Preallocation};
+pub use maintenance::{Maintenance, SnapshotJob};
+pub use message::PeerMessage;
+pub use mirror_host::{MirrorHost, MirrorInput};
+pub use node::{Node, NodeInput};
+pub use replica::{Replica, ReplicaConfig};
+pub use service::Service;
+pub use settings::Settings;
+pub use zledger_consensus::{DiskOrigin, WriteBatch};

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{AccountId, Currency, Genesis, Totals};
 
+use crate::Ledger;
 use crate::accounts::{Accounts, Row};
 use crate::books::Books;
 use crate::ledger::Chain;
 use crate::relations::Relations;
-use crate::{FrozenAccounts, Ledger};
 
 const ROWS_PER_CHUNK: usize = 16_384;
 
@@ -49,35 +49,40 @@ struct StoredRow {
     held: u64,
 }
 
-/// The state after a sealed block, which another thread can write while execution continues.
-#[derive(Debug)]
+/// The state after a sealed block, as an iterator over encoded chunks. Another thread can consume
+/// it while execution continues.
+///
+/// # Panics
+/// Instead of ending, if the balances do not add up to the totals.
 pub struct Snapshot {
-    summary: Summary,
-    accounts: FrozenAccounts,
+    summary: Option<Summary>,
+    totals: BTreeMap<Currency, Totals>,
+    rows: Box<dyn Iterator<Item = Row> + Send>,
+    sums: BalanceSums,
 }
 
-impl Snapshot {
-    /// Passes each chunk to `write_chunk`.
-    ///
-    /// # Panics
-    /// If the balances do not add up to the totals.
-    pub fn write(self, mut write_chunk: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-        write_chunk(&self.summary.encode())?;
-        let (mut sums, mut rows) = (BalanceSums::default(), self.accounts.into_rows().peekable());
-        while rows.peek().is_some() {
-            let (mut id, mut height) = (0_u64, 0_u64);
-            let chunk = rows.by_ref().take(ROWS_PER_CHUNK).map(|row| {
-                sums.add(&row);
-                let id_delta = row.id.to_bits().wrapping_sub(id) as i64;
-                let height_delta = row.changed_height().wrapping_sub(height) as i64;
-                (id, height) = (row.id.to_bits(), row.changed_height());
-                let Row { available, held, .. } = row;
-                StoredRow { id_delta, height_delta, attributes: row.attributes(), available, held }
-            });
-            write_chunk(&AccountChunk(chunk.collect()).encode())?;
+impl Iterator for Snapshot {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        if let Some(summary) = self.summary.take() {
+            return Some(summary.encode());
         }
-        assert!(sums.matches(&self.summary.totals), "the balances differ from the totals");
-        Ok(())
+        let (mut id, mut height) = (0_u64, 0_u64);
+        let rows = self.rows.by_ref().take(ROWS_PER_CHUNK).map(|row| {
+            self.sums.add(&row);
+            let id_delta = row.id.to_bits().wrapping_sub(id) as i64;
+            let height_delta = row.changed_height().wrapping_sub(height) as i64;
+            (id, height) = (row.id.to_bits(), row.changed_height());
+            let Row { available, held, .. } = row;
+            StoredRow { id_delta, height_delta, attributes: row.attributes(), available, held }
+        });
+        let chunk = AccountChunk(rows.collect());
+        if chunk.0.is_empty() {
+            assert!(self.sums.matches(&self.totals), "the balances differ from the totals");
+            return None;
+        }
+        Some(chunk.encode())
     }
 }
 
@@ -94,10 +99,15 @@ impl Ledger {
             totals: self.books.totals.clone(),
             account_count: self.account_count() as u64,
         };
-        Snapshot { summary, accounts: self.freeze_accounts() }
+        Snapshot {
+            totals: summary.totals.clone(),
+            summary: Some(summary),
+            rows: Box::new(self.freeze_accounts().into_rows()),
+            sums: BalanceSums::default(),
+        }
     }
 
-    /// Loads the chunks that [`Snapshot::write`] produced.
+    /// Loads the chunks of a [`Snapshot`].
     pub fn load_snapshot(
         genesis: Arc<Genesis>,
         mut read_chunk: impl FnMut() -> io::Result<Vec<u8>>,

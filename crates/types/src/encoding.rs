@@ -30,10 +30,11 @@ pub enum Tag {
     WanMessage = 16,
     MirrorMessage = 17,
     MirrorManifest = 18,
-    Call = 19,
     ReplicaIdentity = 20,
     Marker = 21,
     BlockRecord = 22,
+    FileLengths = 19,
+    RoutedMessage = 24,
     RelayedEnvelope = 23,
 }
 

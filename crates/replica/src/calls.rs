@@ -1,0 +1,199 @@
+//! Reads that another replica must answer: a mirror holder, or the leader of another region.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+use serde::{Deserialize, Serialize};
+use zledger_types::{AccountId, EventProof, Lane, RegionId, RemoteAccount, RequestKey};
+
+use crate::context::Context;
+use crate::gateway_host::RoutedMessage;
+use crate::history::{HistoryReader, Side};
+use crate::{Actor, GatewayInput, PeerMessage, Ports};
+
+/// A replica, or a region's leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub(crate) region: RegionId,
+    pub(crate) replica: Option<u8>,
+}
+
+/// A read of data that the caller lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Reads the mirror of an account at this readable checkpoint or a later one.
+    ReadMirror(AccountId, u64),
+    /// Proves the callee's events of a transfer.
+    ProveSteps {
+        /// The callee's part in the transfer.
+        side: Side,
+        /// The region of the debit account.
+        source: RegionId,
+        /// The transfer's key.
+        key: RequestKey,
+        /// The callee's height in the checkpoint.
+        height: u64,
+    },
+}
+
+/// The answer to a [`Call`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CallResult {
+    /// The callee lacks the data too.
+    Unavailable,
+    /// See [`Call::ReadMirror`].
+    Account(RemoteAccount),
+    /// See [`Call::ProveSteps`].
+    Steps(Vec<EventProof>),
+}
+
+impl Call {
+    /// Answers from this replica's own data.
+    pub(crate) fn answer(self, context: &Context) -> io::Result<CallResult> {
+        Ok(match self {
+            Self::ReadMirror(id, checkpoint) => context
+                .mirror
+                .read(id, checkpoint)?
+                .map_or(CallResult::Unavailable, CallResult::Account),
+            Self::ProveSteps { side, source, key, height } => {
+                let mut reader = HistoryReader::new(&context.history);
+                match reader.covers(height) {
+                    true => CallResult::Steps(reader.prove_steps(side, source, key, height)?),
+                    false => CallResult::Unavailable,
+                }
+            }
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Body {
+    Call(Call),
+    Result(CallResult),
+}
+
+/// A call or its result, on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallMessage {
+    pub(crate) from: Address,
+    to: Address,
+    id: u64,
+    body: Body,
+}
+
+/// An input of [`CallHost`].
+pub enum CallInput {
+    /// Starts a call. The reply is dropped after `timeout_us`.
+    Start {
+        /// The callee.
+        to: Address,
+        /// The call.
+        call: Call,
+        /// How long to wait.
+        timeout_us: u64,
+        /// Receives the result.
+        reply: oneshot::Sender<CallResult>,
+    },
+    /// A message to answer, complete or pass on.
+    Message(Box<CallMessage>),
+}
+
+struct PendingCall {
+    callee: RegionId,
+    deadline_us: u64,
+    reply: oneshot::Sender<CallResult>,
+}
+
+/// The actor that makes, routes and answers calls.
+pub struct CallHost {
+    context: Arc<Context>,
+    pending: BTreeMap<u64, PendingCall>,
+    /// Starts at a random value, so that no result for an earlier process matches a call.
+    next_id: u64,
+}
+
+impl CallHost {
+    pub(crate) fn new(context: Arc<Context>, seed: u64) -> Self {
+        Self { context, pending: BTreeMap::new(), next_id: seed >> 1 }
+    }
+
+    fn get_own_address(&self) -> Address {
+        Address { region: self.context.region(), replica: Some(self.context.replica()) }
+    }
+
+    fn route(&mut self, message: Box<CallMessage>, ports: &impl Ports) {
+        let (own, to) = (self.get_own_address(), message.to);
+        let next_hop = if to.region == own.region { to.replica } else { self.context.get_leader() };
+        match next_hop.filter(|&replica| Some(replica) != own.replica) {
+            None if to.region == own.region => self.deliver(*message, ports),
+            None => ports.send(GatewayInput::Route(
+                to.region,
+                Lane::Control,
+                RoutedMessage::Call(message),
+            )),
+            // A message takes at most one hop within a region, so it cannot loop.
+            Some(replica)
+                if message.from == own
+                    || message.from.region != own.region && to.region == own.region =>
+            {
+                ports.send((replica, PeerMessage::Call(message)));
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn deliver(&mut self, CallMessage { from, id, body, .. }: CallMessage, ports: &impl Ports) {
+        match body {
+            Body::Call(call) => {
+                let result = call.answer(&self.context).unwrap_or_else(|error| {
+                    tracing::error!(%error, ?call, "cannot answer a call");
+                    CallResult::Unavailable
+                });
+                let reply = CallMessage {
+                    from: self.get_own_address(),
+                    to: from,
+                    id,
+                    body: Body::Result(result),
+                };
+                self.route(Box::new(reply), ports);
+            }
+            Body::Result(result) => {
+                let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
+                if let Some((_, call)) = self.pending.extract_if(id..=id, is_callee).next() {
+                    _ = call.reply.send(result);
+                }
+            }
+        }
+    }
+}
+
+impl Actor for CallHost {
+    type Input = CallInput;
+
+    fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
+        let message = match input {
+            CallInput::Message(message) => message,
+            CallInput::Start { to, call, timeout_us, reply } => {
+                let (id, deadline_us) = (self.next_id, ports.now().monotonic_us + timeout_us);
+                self.next_id += 1;
+                self.pending.insert(id, PendingCall { callee: to.region, deadline_us, reply });
+                Box::new(CallMessage {
+                    from: self.get_own_address(),
+                    to,
+                    id,
+                    body: Body::Call(call),
+                })
+            }
+        };
+        self.route(message, ports);
+        Ok(())
+    }
+
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        let now_us = ports.now().monotonic_us;
+        self.pending.retain(|_, call| call.deadline_us > now_us);
+        Ok(self.pending.values().map(|call| call.deadline_us).min())
+    }
+}

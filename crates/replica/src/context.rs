@@ -1,0 +1,45 @@
+//! What all of a replica's actors can read.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use zledger_consensus::Status;
+use zledger_mirror::MirrorReader;
+use zledger_types::{Genesis, RegionId, Signer};
+
+use crate::Settings;
+use crate::history::History;
+
+/// The replica's identity, its history, and the figures that actors publish for status reports.
+pub(crate) struct Context {
+    pub genesis: Arc<Genesis>,
+    pub signer: Arc<Signer>,
+    pub settings: Settings,
+    pub history: History,
+    pub mirror: MirrorReader,
+    pub consensus_status: Mutex<Status>,
+    /// The leader's median round trip to each region.
+    pub round_trips_ms: Mutex<Vec<Option<u32>>>,
+    pub is_writing_snapshot: AtomicBool,
+    pub is_maintaining_index: AtomicBool,
+    pub is_updating_mirror: AtomicBool,
+}
+
+impl Context {
+    pub fn region(&self) -> RegionId {
+        self.signer.region
+    }
+
+    pub fn replica(&self) -> u8 {
+        self.signer.replica
+    }
+
+    pub fn replica_count(&self) -> u8 {
+        self.genesis.regions()[self.region().index()].replica_keys.len() as u8
+    }
+
+    pub fn get_leader(&self) -> Option<u8> {
+        self.consensus_status.lock().leader
+    }
+}

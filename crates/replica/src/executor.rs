@@ -1,0 +1,125 @@
+//! The execution actor: it owns the state machine, and turns committed entries into history.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zledger_consensus::Entry;
+use zledger_mirror::AccountScan;
+use zledger_state::{Execution, Ledger, Seal};
+use zledger_types::{LinkMode, RegionView};
+
+use crate::context::Context;
+use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
+
+/// While a link reconciles, a snapshot waits until it is overdue by this factor.
+const MAX_SNAPSHOT_DELAY_FACTOR: u64 = 3;
+
+/// A read of the state, which runs between two blocks.
+pub type Query = Box<dyn FnOnce(&Ledger) + Send>;
+
+/// An input of [`Executor`].
+pub enum ExecutorInput {
+    /// Executes committed entries, then runs queries.
+    Execute {
+        /// The entries after the last executed one.
+        entries: Vec<Entry>,
+        /// The queries.
+        queries: Vec<Query>,
+        /// Whether the node waits for [`NodeInput::Executed`].
+        needs_reply: bool,
+    },
+    /// Gives the mirror the accounts that changed after this height, as of the next seal.
+    RequestScan(u64),
+}
+
+/// The execution actor.
+pub struct Executor {
+    context: Arc<Context>,
+    ledger: Ledger,
+    outbox: Files,
+    scan_requests: Vec<u64>,
+    /// The work that a restart would repeat, in units of one transfer.
+    weight_since_snapshot: u64,
+}
+
+impl Executor {
+    pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
+        let outbox = context.history.files.clone();
+        Self { context, ledger, outbox, scan_requests: Vec::new(), weight_since_snapshot: 0 }
+    }
+
+    fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
+        assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
+        let block = decode_block(entry)?;
+        let Execution { header, header_hash, results, tree, checkpoints, seal } =
+            self.ledger.execute(&block, &mut self.outbox)?;
+        let changes_view = block.is_sealed || !block.commands.is_empty();
+        let block = ExecutedBlock::new(block, BlockRecord { header, results }, Some(tree));
+        self.weight_since_snapshot += block.get_weight() as u64;
+        let history = &self.context.history;
+        let durable_height = self.context.consensus_status.lock().durable_index;
+        history.append(block, header_hash, &checkpoints, durable_height)?;
+        if changes_view {
+            let view = Arc::new(self.ledger.get_view());
+            history.publish_view(view.clone());
+            match seal {
+                Some(seal) => self.publish_seal(seal, view, entry.term, ports),
+                None => ports.send(GatewayInput::View(view)),
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_seal(&mut self, seal: Seal, view: Arc<RegionView>, term: u64, ports: &impl Ports) {
+        ports.send(GatewayInput::Head(Box::new(seal.head), view.clone()));
+        ports.send(MirrorInput::Seal(Arc::new(seal.changes), view.clone()));
+        for since_height in self.scan_requests.drain(..) {
+            let accounts = Box::new(self.ledger.freeze_accounts().into_changed_since(since_height));
+            ports.send(MirrorInput::Scan(AccountScan {
+                since_height,
+                height: view.height,
+                accounts,
+            }));
+        }
+        if self.is_snapshot_due(&view)
+            && !self.context.is_writing_snapshot.swap(true, Ordering::Relaxed)
+        {
+            self.weight_since_snapshot = 0;
+            ports.send(SnapshotJob::capture(&mut self.ledger, &self.context.history, term));
+        }
+    }
+
+    /// The interval differs between replicas, so that they do not all write at once.
+    fn is_snapshot_due(&self, view: &RegionView) -> bool {
+        let base = self.context.settings.snapshot_interval + self.ledger.account_count() as u64 / 2;
+        let stagger =
+            base * u64::from(self.context.replica()) / u64::from(self.context.replica_count());
+        let is_draining = view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling);
+        let factor = if is_draining { MAX_SNAPSHOT_DELAY_FACTOR } else { 1 };
+        self.weight_since_snapshot >= factor * base + stagger
+    }
+}
+
+impl Actor for Executor {
+    type Input = ExecutorInput;
+
+    fn handle(&mut self, input: ExecutorInput, ports: &impl Ports) -> io::Result<()> {
+        match input {
+            ExecutorInput::Execute { entries, queries, needs_reply } => {
+                entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
+                queries.into_iter().for_each(|query| query(&self.ledger));
+                if needs_reply {
+                    ports.send(NodeInput::Executed);
+                }
+            }
+            ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
+        }
+        Ok(())
+    }
+
+    fn poll(&mut self, _ports: &impl Ports) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+}

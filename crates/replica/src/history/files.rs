@@ -1,0 +1,142 @@
+//! The append-only files that execution derives from the log.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zledger_state::Outbox;
+use zledger_storage::{Disk, RecordFile, TreeFile};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{Hash, RegionId, Stream};
+
+use super::resolutions::Resolutions;
+
+/// Starts the name of every file that can be rebuilt by executing the log.
+pub(crate) const DERIVED_PREFIX: &str = "derived-";
+
+/// Records, each with one leaf in a Merkle tree.
+#[derive(Clone)]
+pub(crate) struct HashedFile {
+    pub records: RecordFile,
+    pub tree: TreeFile,
+}
+
+impl HashedFile {
+    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+        Ok(Self {
+            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
+            tree: TreeFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}.tree"), length)?,
+        })
+    }
+
+    pub fn append(&self, record: &[u8], leaf: Hash) -> io::Result<()> {
+        self.tree.append(leaf)?;
+        self.records.append(record)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.tree.sync()?;
+        self.records.sync()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct PeerFiles {
+    pub holds: HashedFile,
+    pub outcomes: HashedFile,
+    pub resolutions: Resolutions,
+}
+
+/// The item counts that a snapshot stores, and to which a restart truncates the files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FileLengths {
+    blocks: u64,
+    checkpoints: u64,
+    /// Holds, outcomes and resolutions, by region.
+    peers: Vec<[u64; 3]>,
+}
+
+impl Format for FileLengths {
+    const TAG: Tag = Tag::FileLengths;
+}
+
+/// Clones share the files.
+#[derive(Clone)]
+pub(crate) struct Files {
+    /// Block `height` has index `height - 1`.
+    pub blocks: HashedFile,
+    /// Checkpoint `number` has index `number - 1`.
+    pub checkpoints: HashedFile,
+    /// One per region. The region's own stays empty.
+    pub peers: Vec<PeerFiles>,
+}
+
+impl Files {
+    pub fn open(
+        disk: &Arc<dyn Disk>,
+        region_count: usize,
+        lengths: &FileLengths,
+    ) -> io::Result<Self> {
+        let peers = (0..region_count).map(|index| {
+            let [holds, outcomes, resolutions] =
+                lengths.peers.get(index).copied().unwrap_or_default();
+            let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
+            Ok(PeerFiles {
+                holds: HashedFile::open(disk, &format!("holds-{index}"), holds)?,
+                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
+                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
+            })
+        });
+        Ok(Self {
+            blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
+            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
+            peers: peers.collect::<io::Result<_>>()?,
+        })
+    }
+
+    pub fn get_stream(&self, peer: RegionId, stream: Stream) -> &HashedFile {
+        let files = &self.peers[peer.index()];
+        match stream {
+            Stream::Holds => &files.holds,
+            Stream::Outcomes => &files.outcomes,
+        }
+    }
+
+    pub fn get_lengths(&self) -> FileLengths {
+        let peers = self.peers.iter().map(|peer| {
+            [peer.holds.records.len(), peer.outcomes.records.len(), peer.resolutions.len()]
+        });
+        FileLengths {
+            blocks: self.blocks.records.len(),
+            checkpoints: self.checkpoints.records.len(),
+            peers: peers.collect(),
+        }
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        for peer in &self.peers {
+            peer.holds.sync()?;
+            peer.outcomes.sync()?;
+            peer.resolutions.sync()?;
+        }
+        self.checkpoints.sync()?;
+        self.blocks.sync()
+    }
+}
+
+impl Outbox for Files {
+    fn append_parcel(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        parcel: &[u8],
+        leaf: Hash,
+    ) -> io::Result<()> {
+        self.get_stream(peer, stream).append(parcel, leaf)
+    }
+
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        self.get_stream(peer, stream).records.read(index)
+    }
+}

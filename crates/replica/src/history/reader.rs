@@ -1,0 +1,192 @@
+//! Lookups and proofs over the history.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::prove_inclusion;
+use zledger_types::{
+    Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView, RequestKey,
+    Status, Transfer,
+};
+
+use super::resolutions::Resolution;
+use super::{ExecutedBlock, History, unpack_position};
+
+/// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
+const RECENT_BLOCK_COUNT: usize = 8;
+
+/// The part that this region has in a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// It ordered the request.
+    Source,
+    /// It decided on the transfer, which another region holds.
+    Destination,
+}
+
+impl Side {
+    /// Returns the key under which `event` is indexed.
+    pub(super) fn get_key(event: &Event<'_>) -> Option<(Self, RequestKey)> {
+        match event {
+            Event::Request { request, .. } => request.get_key().map(|key| (Self::Source, key)),
+            Event::Decision { transfer, .. } => Some((Self::Destination, transfer.get_key())),
+            _ => None,
+        }
+    }
+}
+
+/// A short-lived view of the history up to one height.
+pub(crate) struct HistoryReader<'a> {
+    history: &'a History,
+    view: Arc<RegionView>,
+    height: u64,
+    recent_blocks: Vec<Arc<ExecutedBlock>>,
+    resolution_hints: [u64; MAX_REGION_COUNT],
+}
+
+impl<'a> HistoryReader<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let view = history.get_view();
+        let height = history.get_height();
+        Self {
+            history,
+            view,
+            height,
+            recent_blocks: Vec::new(),
+            resolution_hints: Default::default(),
+        }
+    }
+
+    /// Lookups find every event up to this height, and none above it.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// Returns whether the sealed `height` can be proven against.
+    pub fn covers(&self, height: u64) -> bool {
+        height <= self.view.height
+    }
+
+    pub fn read_block(&mut self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
+        if let Some(block) = self.recent_blocks.iter().rfind(|block| block.height() == height) {
+            return Ok(block.clone());
+        }
+        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
+            self.recent_blocks.remove(0);
+        }
+        let block = self.history.read_block(height)?;
+        self.recent_blocks.push(block.clone());
+        Ok(block)
+    }
+
+    /// Calls `on_match`, in the order of the chain, with the index in `keys`, the position and the
+    /// event of each match. A key has at most one match as `Source`, and one per source region as
+    /// `Destination`.
+    pub fn find_events(
+        &mut self,
+        side: Side,
+        keys: &[RequestKey],
+        mut on_match: impl FnMut(usize, Position, Event<'_>),
+    ) -> io::Result<()> {
+        let hashes: Vec<_> = keys.iter().map(|&key| self.history.hash_key(side, key)).collect();
+        let mut candidates = Vec::new();
+        self.history.index.lookup_batch(&hashes, |key_index, packed| {
+            candidates.push((unpack_position(packed), key_index));
+        })?;
+        candidates.retain(|(position, _)| position.height <= self.height);
+        candidates.sort_unstable();
+        for (position, key_index) in candidates {
+            let block = self.read_block(position.height)?;
+            let event = block.get_event(position.index);
+            if Side::get_key(&event) == Some((side, keys[key_index])) {
+                on_match(key_index, position, event);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the current status of the request or decision `event`.
+    pub fn get_status(&mut self, event: &Event<'_>) -> io::Result<Status> {
+        Ok(match *event {
+            Event::Request { outcome: Outcome::Rejected(reason), .. } => Status::Rejected(reason),
+            Event::Request { outcome: Outcome::Held { .. }, .. } => {
+                match self.find_resolution(event)? {
+                    None => Status::Held,
+                    Some(Resolution { is_refund: false, .. }) => Status::Settled,
+                    Some(Resolution { position, .. }) => {
+                        match self.read_block(position.height)?.get_event(position.index) {
+                            Event::Refund { reason, .. } => Status::Refunded(reason),
+                            other => unreachable!("{other:?} is indexed as a refund"),
+                        }
+                    }
+                }
+            }
+            Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
+                let is_refunded = self.is_resolved_at_source(transfer, sequence);
+                if is_refunded { Status::Refunded(reason) } else { Status::Held }
+            }
+            _ => Status::Settled,
+        })
+    }
+
+    /// Proves this region's events of the transfer `key` from `source`, as far as the header tree
+    /// of `height` covers them. The reader must cover `height`.
+    pub fn prove_steps(
+        &mut self,
+        side: Side,
+        source: RegionId,
+        key: RequestKey,
+        height: u64,
+    ) -> io::Result<Vec<EventProof>> {
+        let mut first = None;
+        self.find_events(side, &[key], |_, position, event| {
+            if event.get_transfer().is_some_and(|found| found.debit_account.region() == source) {
+                first = Some((position, event.into_owned()));
+            }
+        })?;
+        let Some((position, event)) = first else { return Ok(Vec::new()) };
+        let resolution = self.find_resolution(&event)?.map(|resolution| resolution.position);
+        (std::iter::once(position).chain(resolution))
+            .filter(|position| position.height <= height)
+            .map(|position| self.prove_event(position, height))
+            .collect()
+    }
+
+    fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
+        let (block, index) = (self.read_block(position.height)?, position.index);
+        Ok(EventProof {
+            event: block.get_event(index).into_owned(),
+            index,
+            event_path: block.prove_events(index..index + 1),
+            header: block.record.header,
+            header_path: prove_inclusion(
+                &self.history.files.blocks.tree,
+                position.height - 1,
+                height,
+            )?,
+        })
+    }
+
+    /// Returns the release or refund of `event`, if that is a hold and is resolved.
+    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<Resolution>> {
+        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
+            (event, event.get_transfer())
+        else {
+            return Ok(None);
+        };
+        let peer = transfer.credit_account.region().index();
+        let resolutions = &self.history.files.peers[peer].resolutions;
+        let is_resolved = sequence < self.view.peers[peer].resolved_count;
+        is_resolved
+            .then(|| resolutions.find(sequence, &mut self.resolution_hints[peer]))
+            .transpose()
+    }
+
+    fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {
+        let head = self.view.foreign_heads.get_head(transfer.debit_account.region());
+        let channel =
+            head.and_then(|head| head.channels.get(transfer.credit_account.region().index()));
+        channel.is_some_and(|channel| sequence < channel.resolved_count)
+    }
+}

@@ -1,0 +1,39 @@
+//! The wire format between the replicas of one region.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zledger_types::encoding::{Format, Tag};
+
+use crate::calls::CallMessage;
+use crate::certifier::SealMessage;
+use crate::node::NodeMessage;
+use crate::{CallInput, Effect, GatewayInput, MirrorInput, NodeInput};
+
+/// A message from an actor to the same actor on another replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Consensus and forwarded requests.
+    Node(NodeMessage),
+    /// Head signatures.
+    Seal(SealMessage),
+    /// Mirror deltas.
+    Mirror(Bytes),
+    /// Reads that another replica must answer.
+    Call(Box<CallMessage>),
+}
+
+impl Format for PeerMessage {
+    const TAG: Tag = Tag::PeerMessage;
+}
+
+impl PeerMessage {
+    /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
+    pub fn into_input(self, from: u8) -> Effect {
+        match self {
+            Self::Node(message) => NodeInput::Message(from, message).into(),
+            Self::Seal(message) => GatewayInput::Seal(message).into(),
+            Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
+            Self::Call(message) => CallInput::Message(message).into(),
+        }
+    }
+}

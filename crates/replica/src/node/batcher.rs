@@ -1,0 +1,228 @@
+//! The leader's queues, and the blocks that it forms from them.
+//!
+//! Local requests go first in every block, then control commands, then the deliveries that the
+//! pacer allows.
+
+use std::collections::VecDeque;
+
+use zledger_types::{Block, Command, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
+
+use super::admission::RecentKeys;
+use super::pacer::Pacer;
+use super::seal_timer::{SealTimer, Unsealed};
+use super::{Placement, Submission, SubmitError};
+
+/// Submissions up to this weight overtake heavier ones, and their latency steers the pacer.
+const MAX_SMALL_WEIGHT: usize = 64;
+/// The weight at which a queue refuses submissions.
+const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
+/// A block takes no further small submission, large submission or control command, respectively,
+/// once that queue has contributed this much.
+const BLOCK_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
+/// The most delivery weight that may be proposed and not yet executed.
+const MAX_UNEXECUTED_DELIVERY_WEIGHT: usize = 8192;
+/// More queued delivery weight than this is a backlog, and not live traffic.
+const BACKLOG_WEIGHT: usize = 1024;
+
+/// The replica that a submission came from, and its ticket there.
+pub(super) type Origin = (u8, u64);
+pub(super) type Answer = (Origin, Result<Placement, SubmitError>);
+
+struct Queue<T> {
+    items: VecDeque<(T, usize)>,
+    weight: usize,
+}
+
+impl<T> Queue<T> {
+    fn new() -> Self {
+        Self { items: VecDeque::new(), weight: 0 }
+    }
+
+    fn push(&mut self, item: T, weight: usize) {
+        self.items.push_back((item, weight));
+        self.weight += weight;
+    }
+
+    fn pop_if(&mut self, is_accepted: impl FnOnce(usize) -> bool) -> Option<T> {
+        let (item, weight) = self.items.pop_front_if(|(_, weight)| is_accepted(*weight))?;
+        self.weight -= weight;
+        Some(item)
+    }
+
+    /// Removes items until their weight reaches `limit`.
+    fn take(&mut self, limit: usize) -> Vec<T> {
+        let remaining = self.weight.checked_sub(limit);
+        std::iter::from_fn(|| {
+            let is_below_limit = remaining.is_none_or(|remaining| self.weight > remaining);
+            self.pop_if(|_| is_below_limit)
+        })
+        .collect()
+    }
+}
+
+struct Queued {
+    origin: Origin,
+    submission: Submission,
+    arrived_at_us: u64,
+}
+
+/// A proposed block that the leader has not executed yet.
+struct Unexecuted {
+    height: u64,
+    delivery_weight: usize,
+    /// The arrival of its oldest small submission.
+    arrived_at_us: Option<u64>,
+}
+
+/// The state of one uninterrupted leadership.
+pub(super) struct Batcher {
+    region: RegionId,
+    keys: RecentKeys,
+    small: Queue<Queued>,
+    large: Queue<Queued>,
+    controls: Queue<Command>,
+    deliveries: Queue<Command>,
+    unexecuted: VecDeque<Unexecuted>,
+    pacer: Pacer,
+    seal_timer: SealTimer,
+}
+
+impl Batcher {
+    /// `last_height` is the end of the log, none of which this leadership has proposed.
+    pub fn new(region: RegionId, last_height: u64, now: Now) -> Self {
+        Self {
+            region,
+            keys: RecentKeys::new(last_height),
+            small: Queue::new(),
+            large: Queue::new(),
+            controls: Queue::new(),
+            deliveries: Queue::new(),
+            unexecuted: VecDeque::new(),
+            pacer: Pacer::new(now.monotonic_us),
+            seal_timer: SealTimer::new(),
+        }
+    }
+
+    pub fn push_submission(
+        &mut self,
+        origin: Origin,
+        submission: Submission,
+        now: Now,
+    ) -> Result<(), SubmitError> {
+        let weight = submission.requests.iter().map(Request::get_weight).sum();
+        let queue = if weight <= MAX_SMALL_WEIGHT { &mut self.small } else { &mut self.large };
+        if queue.weight + weight > MAX_QUEUE_WEIGHT {
+            return Err(SubmitError::Overloaded);
+        }
+        queue.push(Queued { origin, submission, arrived_at_us: now.monotonic_us }, weight);
+        Ok(())
+    }
+
+    /// The gateway and the mirror bound how many commands they have outstanding.
+    pub fn push_command(&mut self, command: Command) {
+        let weight = command.get_weight();
+        match command {
+            Command::Control(_) => self.controls.push(command, weight),
+            _ => self.deliveries.push(command, weight),
+        }
+    }
+
+    /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
+    pub fn advance(&mut self, now: Now, executed_height: u64) {
+        while let Some(block) =
+            self.unexecuted.pop_front_if(|block| block.height <= executed_height)
+        {
+            if let Some(arrived_at_us) = block.arrived_at_us {
+                self.pacer.record_latency(now.monotonic_us - arrived_at_us);
+            }
+        }
+        self.pacer.advance(now.monotonic_us, self.deliveries.weight > BACKLOG_WEIGHT);
+    }
+
+    /// Returns the time from which there is a reason to propose a block.
+    pub fn get_due_time_us(&self) -> u64 {
+        if !(self.small.items.is_empty()
+            && self.large.items.is_empty()
+            && self.controls.items.is_empty())
+        {
+            0
+        } else if !self.deliveries.items.is_empty() && self.get_delivery_window() > 0 {
+            self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
+        } else {
+            self.seal_timer.get_due_time_us()
+        }
+    }
+
+    /// Forms the block at `height`, and the answers to the submissions that it took.
+    pub fn build_block(&mut self, height: u64, now: Now) -> (Block, Vec<Answer>) {
+        let mut block = Block { time_ms: now.unix_ms, ..Block::default() };
+        let [small_weight, large_weight, control_weight] = BLOCK_WEIGHTS;
+        let mut submissions = self.small.take(small_weight);
+        let arrived_at_us = submissions.first().map(|queued| queued.arrived_at_us);
+        submissions.extend(self.large.take(large_weight));
+        let answers = (submissions.into_iter())
+            .map(|queued| (queued.origin, self.place(queued.submission, height, &mut block)))
+            .collect();
+        self.keys.evict();
+        block.commands = self.controls.take(control_weight);
+        let delivery_weight = self.take_deliveries(&mut block);
+        block.is_sealed = self.seal_timer.record_block(now.monotonic_us, self.classify(&block));
+        self.unexecuted.push_back(Unexecuted { height, delivery_weight, arrived_at_us });
+        (block, answers)
+    }
+
+    fn place(
+        &mut self,
+        submission: Submission,
+        height: u64,
+        block: &mut Block,
+    ) -> Result<Placement, SubmitError> {
+        let Submission { covered_height, requests } = submission;
+        if covered_height < self.keys.floor_height() {
+            return Err(SubmitError::StaleLookup);
+        }
+        let positions = requests.into_iter().map(|request| {
+            let next = Position { height, index: block.requests.len() as u32 };
+            let key = request.get_key();
+            let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
+            if position == next {
+                block.requests.push(request);
+            }
+            position
+        });
+        Ok(Placement { height, positions: positions.collect() })
+    }
+
+    /// Returns the weight taken. A delivery may depend on any earlier control command.
+    fn take_deliveries(&mut self, block: &mut Block) -> usize {
+        let window = if self.controls.items.is_empty() { self.get_delivery_window() } else { 0 };
+        let mut taken = 0;
+        while taken < window
+            && let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+        {
+            taken += command.get_weight();
+            block.commands.push(command);
+        }
+        taken
+    }
+
+    fn get_delivery_window(&self) -> usize {
+        let unexecuted = self.unexecuted.iter().map(|block| block.delivery_weight).sum();
+        MAX_UNEXECUTED_DELIVERY_WEIGHT.saturating_sub(unexecuted)
+    }
+
+    fn classify(&self, block: &Block) -> Unsealed {
+        let requests = block.requests.iter().map(|request| match request {
+            Request::Transfer(transfer) if transfer.credit_account.region() != self.region => {
+                Unsealed::Parcels
+            }
+            _ => Unsealed::Events,
+        });
+        let commands = block.commands.iter().map(|command| match command {
+            Command::DeliverHolds(..) => Unsealed::Parcels,
+            Command::DeliverOutcomes(..) => Unsealed::Events,
+            Command::Control(_) => Unsealed::Nothing,
+        });
+        requests.chain(commands).max().unwrap_or(Unsealed::Nothing)
+    }
+}

@@ -1,0 +1,96 @@
+//! The operations behind the API.
+//!
+//! These futures need no particular runtime: they wait only for replies from actors, and the
+//! actors enforce every timeout.
+
+mod proofs;
+mod reads;
+mod status;
+mod writes;
+
+use std::io;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+use zledger_state::Ledger;
+use zledger_types::ServiceError;
+
+use crate::calls::{Address, Call, CallResult};
+use crate::context::Context;
+use crate::history::HistoryReader;
+use crate::{CallInput, NodeInput, Ports};
+
+/// Work on up to this many items is too short to be worth leaving the caller's thread.
+const MAX_INLINE_ITEM_COUNT: usize = 16;
+
+/// Answers one replica's clients. Callers validate and authorize every argument first.
+#[derive(Clone)]
+pub struct Service<P> {
+    context: Arc<Context>,
+    ports: P,
+}
+
+impl<P: Ports> Service<P> {
+    pub(crate) fn new(context: Arc<Context>, ports: P) -> Self {
+        Self { context, ports }
+    }
+
+    fn get_deadline_us(&self) -> u64 {
+        self.ports.now().monotonic_us + self.context.settings.get_request_timeout_us()
+    }
+
+    /// Runs `query` on a state that includes every block that was committed before this call.
+    async fn read_state<T: Send + 'static>(
+        &self,
+        deadline_us: u64,
+        query: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        let (sender, receiver) = oneshot::channel();
+        let query = Box::new(move |ledger: &Ledger| _ = sender.send(query(ledger)));
+        self.ports.send(NodeInput::Read { query, deadline_us });
+        receiver.await.map_err(|_| self.describe_unavailability())
+    }
+
+    /// Waits until the history includes every block that was committed before this call.
+    async fn wait_until_current(&self) -> Result<(), ServiceError> {
+        self.read_state(self.get_deadline_us(), |_| ()).await
+    }
+
+    /// Runs `work`, which reads about `item_count` items of the history.
+    fn read_history<T>(
+        &self,
+        item_count: usize,
+        work: impl FnOnce(&mut HistoryReader<'_>) -> io::Result<T>,
+    ) -> Result<T, ServiceError> {
+        let run = || work(&mut HistoryReader::new(&self.context.history));
+        let result =
+            if item_count > MAX_INLINE_ITEM_COUNT { self.ports.run_blocking(run) } else { run() };
+        result.map_err(report_storage_error)
+    }
+
+    /// Answers `call` at `to`, which may be this replica or any replica of its region.
+    async fn call(
+        &self,
+        to: Address,
+        call: Call,
+        timeout_us: u64,
+    ) -> Result<CallResult, ServiceError> {
+        let is_own_replica = to.replica.is_none_or(|replica| replica == self.context.replica());
+        if to.region == self.context.region() && is_own_replica {
+            return call.answer(&self.context).map_err(report_storage_error);
+        }
+        let (reply, receiver) = oneshot::channel();
+        self.ports.send(CallInput::Start { to, call, timeout_us, reply });
+        Ok(receiver.await.unwrap_or(CallResult::Unavailable))
+    }
+
+    fn describe_unavailability(&self) -> ServiceError {
+        let cause = self.get_wait_reason().unwrap_or_else(|| "a majority of the region".to_owned());
+        ServiceError::Unavailable(format!("the replica timed out waiting for {cause}"))
+    }
+}
+
+fn report_storage_error(error: io::Error) -> ServiceError {
+    tracing::error!(%error, "cannot read the history");
+    ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())
+}

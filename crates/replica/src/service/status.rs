@@ -1,0 +1,73 @@
+//! The replica's own status, which needs no quorum.
+
+use std::sync::atomic::Ordering;
+
+use zledger_types::{LinkStatus, ReplicaStatus};
+
+use super::Service;
+use crate::Ports;
+
+/// A replica that has more committed blocks than this to execute is not ready.
+const MAX_READY_LAG: u64 = 1000;
+
+impl<P: Ports> Service<P> {
+    /// Returns the index of the region's leader.
+    pub fn get_leader(&self) -> Option<u8> {
+        self.context.get_leader()
+    }
+
+    /// Returns the replica's own state, without consulting any other replica.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let context = &self.context;
+        let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
+        let (round_trips_ms, now) = (context.round_trips_ms.lock().clone(), self.ports.now());
+        let peers = context.genesis.region_ids().zip(&view.peers);
+        let links =
+            peers.filter(|(region, _)| *region != context.region()).map(|(region, peer)| {
+                LinkStatus {
+                    region,
+                    state: peer.link,
+                    rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
+                    sent_count: peer.sent_count,
+                    resolved_count: peer.resolved_count,
+                    refunded_count: peer.refunded_count,
+                    received_count: peer.decided_count,
+                    oldest_held_age_ms: peer
+                        .oldest_held_time_ms
+                        .map(|time_ms| now.unix_ms.saturating_sub(time_ms)),
+                }
+            });
+        let alarms = view.peers.iter().filter_map(|peer| peer.alarm.as_ref());
+        let flags = [
+            &context.is_writing_snapshot,
+            &context.is_maintaining_index,
+            &context.is_updating_mirror,
+        ];
+        ReplicaStatus {
+            region: context.region(),
+            replica: context.replica(),
+            leader: consensus.leader,
+            term: consensus.term,
+            height: context.history.get_height(),
+            waiting_for: self.get_wait_reason(),
+            has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+            checkpoint: view.global.get_checkpoint_number(),
+            readable_checkpoint: view.readable_checkpoint,
+            links: links.collect(),
+            alarms: alarms.map(|alarm| (alarm.region, alarm.kind)).collect(),
+        }
+    }
+
+    /// Returns what the replica waits for before it is ready.
+    pub(super) fn get_wait_reason(&self) -> Option<String> {
+        let consensus = *self.context.consensus_status.lock();
+        let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        match (consensus.rejoin_wait, consensus.leader) {
+            (Some(wait), _) => Some(format!("its rejoin ({wait})")),
+            (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            (None, Some(_)) => {
+                (lag > MAX_READY_LAG).then(|| format!("the execution of {lag} blocks"))
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A write: look up its keys, have the leader place the new ones, and answer from the history.
+
+use std::io;
+
+use futures_channel::oneshot;
+use zledger_types::{Acknowledgement, Position, ReceiptMode, Request, RequestResult, ServiceError};
+
+use super::Service;
+use crate::history::{HistoryReader, Side};
+use crate::node::{Submission, SubmitError};
+use crate::{NodeInput, Ports};
+
+impl<P: Ports> Service<P> {
+    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order.
+    pub async fn submit(
+        &self,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+    ) -> Result<Acknowledgement, ServiceError> {
+        let mut may_be_recorded = false;
+        let result = self.record(&requests, &mut may_be_recorded).await.and_then(|positions| {
+            self.read_history(requests.len(), |reader| {
+                self.acknowledge(&requests, &positions, mode, reader)
+            })
+        });
+        result.map_err(|error| match error {
+            ServiceError::Unavailable(cause) | ServiceError::Overloaded(cause)
+                if may_be_recorded =>
+            {
+                ServiceError::UnknownOutcome(cause)
+            }
+            error => error,
+        })
+    }
+
+    /// Returns, for each request, the executed position of the first request with its key.
+    async fn record(
+        &self,
+        requests: &[Request],
+        may_be_recorded: &mut bool,
+    ) -> Result<Vec<Position>, ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        loop {
+            let (known, submission) =
+                self.read_history(requests.len(), |reader| look_up(requests, reader))?;
+            self.check_outbox_limit(&submission.requests)?;
+            let result = if submission.requests.is_empty() {
+                // The status of a resent transfer must be current, like any other read.
+                self.read_state(deadline_us, |_| Ok(Vec::new())).await?
+            } else {
+                let (reply, receiver) = oneshot::channel();
+                self.ports.send(NodeInput::Submit { submission, deadline_us, reply });
+                let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
+                *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
+                result
+            };
+            match result {
+                Ok(placed) => {
+                    let mut placed = placed.into_iter();
+                    return Ok(known
+                        .into_iter()
+                        .filter_map(|known| known.or_else(|| placed.next()))
+                        .collect());
+                }
+                Err(SubmitError::Overloaded) => {
+                    return Err(ServiceError::Overloaded("the leader's queue is full".to_owned()));
+                }
+                Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
+                // Repeating a status change could undo another client's later one.
+                Err(SubmitError::Unknown) if requests.iter().any(is_status_change) => {
+                    return Err(self.describe_unavailability());
+                }
+                Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
+                    if self.ports.now().monotonic_us >= deadline_us {
+                        return Err(self.describe_unavailability());
+                    }
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
+            }
+        }
+    }
+
+    /// Refuses new transfers to a region whose outbox is full. Local transfers are unaffected.
+    fn check_outbox_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let (view, limit) =
+            (self.context.history.get_view(), self.context.settings.link.max_buffered_count);
+        let mut destinations = requests.iter().filter_map(|request| match request {
+            Request::Transfer(transfer) => Some(transfer.credit_account.region()),
+            _ => None,
+        });
+        let full = destinations.find(|&region| {
+            let peer = view.peers.get(region.index()).filter(|_| region != self.context.region());
+            peer.is_some_and(|peer| peer.sent_count - peer.resolved_count >= limit)
+        });
+        full.map_or(Ok(()), |region| {
+            let name = &self.context.genesis.regions()[region.index()].name;
+            Err(ServiceError::Overloaded(format!(
+                "the outbox for {name} has reached max_buffered_count, {limit} transfers"
+            )))
+        })
+    }
+
+    fn acknowledge(
+        &self,
+        requests: &[Request],
+        positions: &[Position],
+        mode: ReceiptMode,
+        reader: &mut HistoryReader<'_>,
+    ) -> io::Result<Acknowledgement> {
+        let mut results = Vec::with_capacity(requests.len());
+        // The first position and the event count of each receipt.
+        let mut runs: Vec<(Position, u32)> = Vec::new();
+        for (request, &position) in requests.iter().zip(positions) {
+            let block = reader.read_block(position.height)?;
+            let recorded = &block.block.requests[position.index as usize];
+            if recorded != request {
+                assert!(request.get_key().is_some_and(|key| recorded.get_key() == Some(key)));
+                results.push(RequestResult::Conflict);
+                continue;
+            }
+            match runs.last_mut() {
+                Some((first, count))
+                    if mode == ReceiptMode::Shared
+                        && position == (Position { index: first.index + *count, ..*first }) =>
+                {
+                    *count += 1;
+                }
+                _ => runs.push((position, 1)),
+            }
+            let status = reader.get_status(&block.get_event(position.index))?;
+            results.push(RequestResult::Recorded {
+                status,
+                position,
+                receipt_index: runs.len() - 1,
+            });
+        }
+        let receipts = runs.into_iter().map(|(Position { height, index }, count)| {
+            Ok(reader
+                .read_block(height)?
+                .create_receipt(index..index + count, &self.context.signer))
+        });
+        Ok(Acknowledgement { results, receipts: receipts.collect::<io::Result<_>>()? })
+    }
+}
+
+fn is_status_change(request: &Request) -> bool {
+    matches!(request, Request::ChangeAccount(..))
+}
+
+/// Returns the position of each request whose key is recorded, and a submission of the others.
+fn look_up(
+    requests: &[Request],
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<(Vec<Option<Position>>, Submission)> {
+    let keyed = requests
+        .iter()
+        .enumerate()
+        .filter_map(|(index, request)| Some((index, request.get_key()?)));
+    let (indexes, keys): (Vec<_>, Vec<_>) = keyed.unzip();
+    let mut known = vec![None; requests.len()];
+    reader.find_events(Side::Source, &keys, |key_index, position, _| {
+        known[indexes[key_index]] = Some(position);
+    })?;
+    let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
+    let requests = unknown.map(|(request, _)| request.clone()).collect();
+    Ok((known, Submission { covered_height: reader.height(), requests }))
+}

@@ -1,0 +1,50 @@
+//! The tuning parameters of a replica. None of them affects the result of a block.
+
+use zledger_storage::{IndexOptions, LogOptions};
+use zledger_types::LinkSettings;
+
+/// Timeouts, limits and budgets.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The shortest time without a leader after which a replica starts an election.
+    pub election_timeout_ms: u64,
+    /// The thresholds of the link modes.
+    pub link: LinkSettings,
+    /// The replicas with an index below this hold mirrors of the other regions.
+    pub mirror_holder_count: u8,
+    /// How many undetected disk rollbacks a region survives at once.
+    pub tolerated_rollbacks: u8,
+    /// A snapshot follows this much work, plus half the account count, in units of one transfer.
+    pub snapshot_interval: u64,
+    /// The total weight of the recent blocks that stay decoded in memory.
+    pub block_cache_weight: usize,
+    /// The disk bandwidth of snapshots and index merges.
+    pub background_bytes_per_second: u64,
+    /// The sizes of log segments.
+    pub log: LogOptions,
+    /// The sizes of the id index's memtables and caches.
+    pub index: IndexOptions,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            election_timeout_ms: 300,
+            link: LinkSettings::default(),
+            mirror_holder_count: 3,
+            tolerated_rollbacks: 1,
+            snapshot_interval: 4_000_000,
+            block_cache_weight: 200_000,
+            background_bytes_per_second: 16 << 20,
+            log: LogOptions::default(),
+            index: IndexOptions::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// How long a client request waits for a leader and a majority: time for several elections.
+    pub(crate) fn get_request_timeout_us(&self) -> u64 {
+        (1500 + 5 * self.election_timeout_ms) * 1000
+    }
+}

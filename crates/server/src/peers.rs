@@ -1,0 +1,196 @@
+//! The connections between the replicas of one region: TCP with mutual TLS, one connection for
+//! each direction, carrying frames of a 32-bit length and a [`PeerMessage`].
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
+use zledger_replica::{NodeInput, PeerMessage, Ports};
+use zledger_types::encoding::Format;
+use zledger_types::{Genesis, RegionId};
+
+use crate::ports::ServerPorts;
+
+const PROTOCOL: &[u8] = b"zledger-peer/1";
+const MAX_FRAME_BYTES: usize = 16 << 20;
+/// Messages for a peer that is this far behind are dropped.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const BUFFER_BYTES: usize = 64 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// Ends a connection whose peer vanished, instead of backing off for minutes.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An encoded message, and its share of the queue's capacity.
+type Frame = (Vec<u8>, OwnedSemaphorePermit);
+
+/// The messages for one peer.
+pub(crate) struct PeerQueue {
+    frames: mpsc::UnboundedSender<Frame>,
+    capacity: Arc<Semaphore>,
+}
+
+impl PeerQueue {
+    pub fn send(&self, message: &PeerMessage) {
+        let frame = message.encode();
+        if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(frame.capacity() as u32) {
+            _ = self.frames.send((frame, permit));
+        }
+    }
+}
+
+struct Dialer {
+    replica: u8,
+    address: SocketAddr,
+    server_name: ServerName<'static>,
+    connector: TlsConnector,
+    frames: mpsc::UnboundedReceiver<Frame>,
+}
+
+#[derive(Clone)]
+struct Acceptor {
+    tls: TlsAcceptor,
+    genesis: Arc<Genesis>,
+    region: RegionId,
+}
+
+/// The connections before they start.
+pub(crate) struct PeerNetwork {
+    dialers: Vec<Dialer>,
+    acceptor: Acceptor,
+}
+
+impl PeerNetwork {
+    /// Also returns each replica's queue.
+    pub fn new(
+        config: &ServerConfig,
+        genesis: Arc<Genesis>,
+        region: RegionId,
+    ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
+        let (mut client_tls, mut server_tls) = (config.load_client_tls()?, config.load_server_tls()?);
+        client_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+        let connector = TlsConnector::from(Arc::new(client_tls));
+        let (mut dialers, mut queues) = (Vec::new(), Vec::new());
+        for (replica, peer) in (0..).zip(&config.peers) {
+            let (sender, frames) = mpsc::unbounded_channel();
+            queues.push(PeerQueue { frames: sender, capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) });
+            if replica != config.replica {
+                let server_name = get_replica_server_name(&config.region, replica).try_into()?;
+                let (address, connector) = (peer.peer_address, connector.clone());
+                dialers.push(Dialer { replica, address, server_name, connector, frames });
+            }
+        }
+        let acceptor = Acceptor { tls: TlsAcceptor::from(Arc::new(server_tls)), genesis, region };
+        Ok((Self { dialers, acceptor }, queues))
+    }
+
+    /// Spawns the connection tasks on the current runtime.
+    pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
+        for dialer in self.dialers {
+            tokio::spawn(dialer.run(ports.clone()));
+        }
+        Ok(())
+    }
+}
+
+impl Dialer {
+    async fn run(mut self, ports: ServerPorts) {
+        loop {
+            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, self.connect()).await {
+                let Err(error) = self.send_frames(stream).await;
+                tracing::info!(self.replica, %error, "the connection to a replica ended");
+                ports.send(NodeInput::Disconnected(self.replica));
+            }
+            while self.frames.try_recv().is_ok() {}
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn connect(&self) -> io::Result<client::TlsStream<TcpStream>> {
+        let stream = configure_socket(TcpStream::connect(self.address).await?)?;
+        self.connector.connect(self.server_name.clone(), stream).await
+    }
+
+    async fn send_frames(&mut self, stream: client::TlsStream<TcpStream>) -> io::Result<Infallible> {
+        let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.frames.recv_many(&mut frames, 256) => {}
+                // The peer sends nothing, so a read ends only with the connection.
+                read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+            }
+            for (frame, _permit) in frames.drain(..) {
+                stream.write_u32_le(frame.len() as u32).await?;
+                stream.write_all(&frame).await?;
+            }
+            stream.flush().await?;
+        }
+    }
+}
+
+impl Acceptor {
+    async fn run(self, listener: TcpListener, ports: ServerPorts) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    let (acceptor, ports) = (self.clone(), ports.clone());
+                    tokio::spawn(async move {
+                        let Err(error) = acceptor.serve(stream, &ports).await;
+                        tracing::debug!(%address, %error, "a connection from a replica ended");
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a replica's connection");
+                    sleep(RECONNECT_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(&self, stream: TcpStream, ports: &ServerPorts) -> io::Result<Infallible> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(configure_socket(stream)?)).await??;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let replica = match certificate.and_then(|certificate| identify_replica(&self.genesis, certificate)) {
+            Some((region, replica)) if region == self.region.0 => replica,
+            _ => return Err(io::Error::other("the certificate names no replica of this region")),
+        };
+        let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        let result: io::Result<Infallible> = async {
+            loop {
+                let length = stream.read_u32_le().await? as usize;
+                if length > MAX_FRAME_BYTES {
+                    return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
+                }
+                frame.resize(length, 0);
+                stream.read_exact(&mut frame).await?;
+                ports.send(PeerMessage::decode(&frame)?.into_input(replica));
+            }
+        }
+        .await;
+        ports.send(NodeInput::Disconnected(replica));
+        result
+    }
+}
+
+fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&stream, true)?;
+    sockopt::set_tcp_keepidle(&stream, SILENCE_TIMEOUT)?;
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32)?;
+    Ok(stream)
+}

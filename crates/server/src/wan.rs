@@ -1,0 +1,62 @@
+//! The adapter between the gateway and the QUIC transport.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use crossbeam_channel::Sender;
+use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
+use zledger_replica::{GatewayInput, WanCommand, WanInput};
+use zledger_types::{Genesis, Lane, RegionId, Signer};
+use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
+
+/// Starts the transport on the current runtime. It stays inactive until the replica leads.
+pub(crate) fn start(
+    config: &ServerConfig,
+    genesis: &Arc<Genesis>,
+    signer: &Signer,
+    gateway: Sender<GatewayInput>,
+) -> anyhow::Result<Wan> {
+    let peers = config.remote_regions.iter().map(|remote| {
+        let name = &remote.name;
+        let region = genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
+        let replicas = (0..).zip(&remote.wan_addresses).map(|(index, &address)| PeerReplica {
+            address,
+            server_name: get_replica_server_name(name, index),
+        });
+        Ok(PeerRegion { region: region.0, bandwidth_mbit: remote.bandwidth_mbit, replicas: replicas.collect() })
+    });
+    let trust_root = genesis.clone();
+    let wan_config = WanConfig {
+        listen: config.wan_address,
+        region: signer.region.0,
+        replica: signer.replica,
+        peers: peers.collect::<anyhow::Result<_>>()?,
+        client_tls: config.load_client_tls()?,
+        server_tls: config.load_server_tls()?,
+        identify: Arc::new(move |certificate| identify_replica(&trust_root, certificate)),
+    };
+    Ok(Wan::start(wan_config, move |event| {
+        let (region, input) = match event {
+            WanEvent::Connected { region } => (region, WanInput::Connected),
+            WanEvent::Disconnected { region } => (region, WanInput::Disconnected),
+            WanEvent::Message { region, payload, .. } => (region, WanInput::Message(payload)),
+            WanEvent::ProbeReply { region, round_trip } => (region, WanInput::ProbeReply(round_trip)),
+        };
+        _ = gateway.send(GatewayInput::Wan(RegionId(region), input));
+    })?)
+}
+
+pub(crate) fn execute(wan: &Wan, command: WanCommand) {
+    match command {
+        WanCommand::Activate(term) => wan.activate(term),
+        WanCommand::Deactivate => wan.deactivate(),
+        WanCommand::Send(region, lane, payload) => {
+            let lane = match lane {
+                Lane::Control => zledger_wan::Lane::Control,
+                Lane::Bulk => zledger_wan::Lane::Bulk,
+                Lane::Background => zledger_wan::Lane::Background,
+            };
+            wan.send(region.0, lane, payload);
+        }
+    }
+}
