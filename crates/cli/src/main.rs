@@ -6,6 +6,7 @@
 
 mod client;
 mod dev;
+mod server;
 
 use std::process::ExitCode;
 
@@ -34,6 +35,8 @@ enum Command {
     Reconcile(client::reconcile::Arguments),
     /// Run a local cluster and inject faults into it
     Dev(dev::Arguments),
+    /// Run one replica
+    Server(server::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -53,5 +56,6 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Status(arguments) => client::status::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
+        Command::Server(arguments) => server::run(arguments),
     }
 }

@@ -29,7 +29,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = ServerConfig::load(&arguments.config)?;
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
-        Some(Purpose::Replacement) => zledger_server::format_directory(&config, DiskOrigin::Replaced),
+        Some(Purpose::Replacement) => {
+            zledger_server::format_directory(&config, DiskOrigin::Replaced)
+        }
         None => {
             tracing_subscriber::fmt()
                 .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))

@@ -32,7 +32,11 @@ impl Backend for ServiceBackend {
         self.0.read_remote_account(id, min_checkpoint)
     }
 
-    fn read_transfers(&self, bank: BankId, ids: Vec<TransferId>) -> impl Reply<Vec<Option<TransferRecord>>> {
+    fn read_transfers(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> impl Reply<Vec<Option<TransferRecord>>> {
         self.0.read_transfers(bank, ids)
     }
 
@@ -40,7 +44,12 @@ impl Backend for ServiceBackend {
         std::future::ready(self.0.create_receipt(position))
     }
 
-    fn prove_transfer(&self, bank: BankId, id: TransferId, checkpoint: Option<u64>) -> impl Reply<PublishedProof> {
+    fn prove_transfer(
+        &self,
+        bank: BankId,
+        id: TransferId,
+        checkpoint: Option<u64>,
+    ) -> impl Reply<PublishedProof> {
         self.0.prove_transfer(bank, id, checkpoint)
     }
 

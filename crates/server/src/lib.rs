@@ -60,7 +60,8 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
         ..Settings::default()
     };
     let incarnation = rand::random();
-    let replica_config = ReplicaConfig { genesis: genesis.clone(), signer, settings, disk, marker, incarnation };
+    let replica_config =
+        ReplicaConfig { genesis: genesis.clone(), signer, settings, disk, marker, incarnation };
     let replica = Replica::open(replica_config, ports.clone())
         .with_context(|| format!("cannot open {:?}", config.data_directory))?;
     let peer_listener = std::net::TcpListener::bind(config.peer_address)

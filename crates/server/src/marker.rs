@@ -14,10 +14,13 @@ pub(crate) struct MarkerFile(File);
 impl MarkerFile {
     /// Opens or creates the file of `signer`'s replica, and returns the marker in it.
     pub fn open(directory: &Path, signer: &Signer) -> anyhow::Result<(Self, Option<Vec<u8>>)> {
-        let path = directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica));
+        let path = directory
+            .join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica));
         let mut contents = Vec::new();
         let file = fs::create_dir_all(directory)
-            .and_then(|()| File::options().read(true).write(true).create(true).truncate(false).open(&path))
+            .and_then(|()| {
+                File::options().read(true).write(true).create(true).truncate(false).open(&path)
+            })
             .and_then(|mut file| file.read_to_end(&mut contents).map(|_| file))
             .with_context(|| format!("cannot open {path:?}"))?;
         let marker = contents.split_first().and_then(|(&length, rest)| rest.get(..length.into()));

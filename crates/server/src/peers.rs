@@ -77,14 +77,18 @@ impl PeerNetwork {
         genesis: Arc<Genesis>,
         region: RegionId,
     ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
-        let (mut client_tls, mut server_tls) = (config.load_client_tls()?, config.load_server_tls()?);
+        let (mut client_tls, mut server_tls) =
+            (config.load_client_tls()?, config.load_server_tls()?);
         client_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
         server_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         for (replica, peer) in (0..).zip(&config.peers) {
             let (sender, frames) = mpsc::unbounded_channel();
-            queues.push(PeerQueue { frames: sender, capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) });
+            queues.push(PeerQueue {
+                frames: sender,
+                capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
                 let (address, connector) = (peer.peer_address, connector.clone());
@@ -124,7 +128,10 @@ impl Dialer {
         self.connector.connect(self.server_name.clone(), stream).await
     }
 
-    async fn send_frames(&mut self, stream: client::TlsStream<TcpStream>) -> io::Result<Infallible> {
+    async fn send_frames(
+        &mut self,
+        stream: client::TlsStream<TcpStream>,
+    ) -> io::Result<Infallible> {
         let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
         loop {
             tokio::select! {
@@ -162,9 +169,12 @@ impl Acceptor {
     }
 
     async fn serve(&self, stream: TcpStream, ports: &ServerPorts) -> io::Result<Infallible> {
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(configure_socket(stream)?)).await??;
+        let stream =
+            timeout(HANDSHAKE_TIMEOUT, self.tls.accept(configure_socket(stream)?)).await??;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let replica = match certificate.and_then(|certificate| identify_replica(&self.genesis, certificate)) {
+        let replica = match certificate
+            .and_then(|certificate| identify_replica(&self.genesis, certificate))
+        {
             Some((region, replica)) if region == self.region.0 => replica,
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
@@ -173,7 +183,9 @@ impl Acceptor {
             loop {
                 let length = stream.read_u32_le().await? as usize;
                 if length > MAX_FRAME_BYTES {
-                    return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
+                    return Err(io::Error::other(format!(
+                        "a frame of {length} bytes is too large"
+                    )));
                 }
                 frame.resize(length, 0);
                 stream.read_exact(&mut frame).await?;

@@ -18,12 +18,17 @@ pub(crate) fn start(
 ) -> anyhow::Result<Wan> {
     let peers = config.remote_regions.iter().map(|remote| {
         let name = &remote.name;
-        let region = genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
+        let region =
+            genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
         let replicas = (0..).zip(&remote.wan_addresses).map(|(index, &address)| PeerReplica {
             address,
             server_name: get_replica_server_name(name, index),
         });
-        Ok(PeerRegion { region: region.0, bandwidth_mbit: remote.bandwidth_mbit, replicas: replicas.collect() })
+        Ok(PeerRegion {
+            region: region.0,
+            bandwidth_mbit: remote.bandwidth_mbit,
+            replicas: replicas.collect(),
+        })
     });
     let trust_root = genesis.clone();
     let wan_config = WanConfig {
@@ -40,7 +45,9 @@ pub(crate) fn start(
             WanEvent::Connected { region } => (region, WanInput::Connected),
             WanEvent::Disconnected { region } => (region, WanInput::Disconnected),
             WanEvent::Message { region, payload, .. } => (region, WanInput::Message(payload)),
-            WanEvent::ProbeReply { region, round_trip } => (region, WanInput::ProbeReply(round_trip)),
+            WanEvent::ProbeReply { region, round_trip } => {
+                (region, WanInput::ProbeReply(round_trip))
+            }
         };
         _ = gateway.send(GatewayInput::Wan(RegionId(region), input));
     })?)
