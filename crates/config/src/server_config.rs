@@ -52,6 +52,10 @@ pub struct ServerConfig {
     /// The shortest time without a leader after which the replica starts an election.
     #[serde(default = "get_default_election_timeout_ms")]
     pub election_timeout_ms: u64,
+    /// The work between snapshots, in units of one transfer, if not the replica's default. A lower
+    /// value shortens a restart and writes more to disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot_interval: Option<u64>,
     /// Every replica of this region in index order, this one included.
     pub peers: Vec<PeerConfig>,
     /// Every other region.

@@ -33,6 +33,8 @@ pub struct ClusterOptions {
     pub worker_threads: Option<usize>,
     /// The replicas' election timeout. `None` derives it from the number of cores.
     pub election_timeout_ms: Option<u64>,
+    /// The replicas' [`snapshot_interval`](zledger_config::ServerConfig::snapshot_interval).
+    pub snapshot_interval: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -52,6 +54,7 @@ impl ClusterOptions {
             link_settings: LinkSettings::default(),
             worker_threads: None,
             election_timeout_ms: None,
+            snapshot_interval: None,
         }
     }
 }

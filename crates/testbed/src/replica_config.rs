@@ -55,6 +55,7 @@ impl ConfigWriter<'_> {
             wan_address: self.ports.get_internal_address(region, replica.index),
             worker_threads: options.worker_threads.unwrap_or(worker_threads),
             election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
+            snapshot_interval: options.snapshot_interval,
             peers: self.build_peers(region, replica).await?,
             remote_regions: self.links.list_remote_regions(region),
             link: options.link_settings,

@@ -7,7 +7,7 @@ use zledger_client::api::OutcomeStatus::{Rejected, Settled};
 use zledger_client::api::{Outcome, ProblemCode, Reason, TransferRequest, Uuid};
 use zledger_client::{Client, Error};
 
-use crate::support::{TestCluster, assert_outcome, build_transfer, wait_for_value};
+use crate::support::{TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until};
 
 const CALLER_COUNT: usize = 50;
 
@@ -136,6 +136,11 @@ async fn rejection_is_permanent_after_its_cause_is_gone() {
     cluster.fund_accounts(&["sg:1:1".into()], 100).await;
     cluster.open_account("sg:2:2", 0).await;
     check_resends().await;
+    wait_until("snapshots cover the rejections", async || {
+        cluster.fund_accounts(&["sg:2:2".into()], 1).await;
+        cluster.has_snapshots("sg", positions[1].height)
+    })
+    .await;
     cluster.restart_replicas(&cluster.topology.list_replicas()).await;
     check_resends().await;
 

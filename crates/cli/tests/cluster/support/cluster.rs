@@ -10,13 +10,15 @@ use super::{BINARY, Ledger, TIMEOUT, print_logs_on_panic, reserve_processes};
 
 /// Banks 1 and 2 exist in every cluster. A bank can hold accounts in any region.
 const BANKS_PER_REGION: u16 = 2;
+/// Small enough that restarts in a short test load snapshots.
+const SNAPSHOT_INTERVAL: u64 = 20;
 
 /// Dereferences to the [`Ledger`] that the cluster serves.
 pub struct TestCluster {
     pub controller: Controller,
     pub topology: Topology,
     ledger: Ledger,
-    _cluster: Cluster,
+    cluster: Cluster,
     directory: TempDir,
     _permit: SemaphorePermit<'static>,
 }
@@ -37,11 +39,12 @@ impl TestCluster {
         let mut options = ClusterOptions::new(directory.path(), BINARY, topology.clone());
         // Repeated faults would otherwise lengthen the hold-down to minutes.
         options.link_settings.max_hold_down_ms = options.link_settings.hold_down_ms;
+        options.snapshot_interval = Some(SNAPSHOT_INTERVAL);
         customize(&mut options);
         let cluster = Cluster::start(options).await.unwrap();
         let (controller, ledger) =
             (cluster.get_controller(), Ledger::new(cluster.get_cluster_file()));
-        Self { controller, topology, ledger, _cluster: cluster, directory, _permit: permit }
+        Self { controller, topology, ledger, cluster, directory, _permit: permit }
     }
 
     /// Kills the leader of `region`, waits until another replica leads, and brings the first back.
@@ -67,6 +70,17 @@ impl TestCluster {
         for replica in replicas {
             self.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
         }
+    }
+
+    /// Returns whether every replica of `region` has a snapshot at `height` or above.
+    pub fn has_snapshots(&self, region: &str, height: u64) -> bool {
+        self.cluster.get_cluster_file().regions[region].replicas.iter().all(|replica| {
+            let entries = std::fs::read_dir(replica.data_directory.as_ref().unwrap()).unwrap();
+            let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+            let mut heights =
+                names.filter_map(|name| name.strip_prefix("snapshot-")?.parse::<u64>().ok());
+            heights.any(|snapshot_height| snapshot_height >= height)
+        })
     }
 
     /// Ends a test: checks that money is conserved, and that no replica exited by itself.
