@@ -22,6 +22,7 @@ mod controller;
 mod directory;
 mod disk;
 mod links;
+mod log_tail;
 mod options;
 mod peer_proxy;
 mod ports;
@@ -38,6 +39,7 @@ pub use cluster::Cluster;
 pub use control::ReplicaAction;
 pub use controller::Controller;
 pub use directory::load_topology;
+pub use log_tail::read_log_tail;
 pub use options::{
     ClusterOptions, LinkOptions, ReplicaName, Topology, get_default_link_conditions,
 };

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -18,12 +18,11 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use crate::control::ReplicaAction;
 use crate::directory::ReplicaPaths;
 use crate::disk;
+use crate::log_tail::read_log_tail;
 use crate::options::ReplicaName;
 use crate::status::{ProcessState, ReplicaExit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-const LOG_TAIL_BYTES: u64 = 8 << 10;
-const LOG_TAIL_LINE_COUNT: usize = 20;
 const MAX_RECORDED_EXITS: usize = 16;
 
 /// A replica across all its processes. It must be used from the supervisor's thread only.
@@ -278,23 +277,4 @@ fn read_peak_rss_bytes(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
-}
-
-/// Returns the last lines of the log at `path`, or the reason why it cannot be read.
-pub(crate) fn read_log_tail(path: &Path) -> String {
-    let read_bytes = || -> io::Result<Vec<u8>> {
-        let mut file = File::open(path)?;
-        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
-        let mut bytes = Vec::new();
-        file.take(LOG_TAIL_BYTES).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    match read_bytes() {
-        Ok(bytes) => {
-            let text = String::from_utf8_lossy(&bytes);
-            let lines: Vec<_> = text.lines().collect();
-            lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
-        }
-        Err(error) => format!("cannot read {}: {error}", path.display()),
-    }
 }

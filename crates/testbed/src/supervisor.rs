@@ -14,10 +14,11 @@ use crate::control::{ControlConnection, ControlListener, ReplicaAction, Request}
 use crate::directory::{self, CA_CERTIFICATE_FILE, ClusterDirectory, ReplicaPaths};
 use crate::disk;
 use crate::links::Links;
+use crate::log_tail::read_log_tail;
 use crate::options::{ClusterOptions, ReplicaName, Topology};
 use crate::peer_proxy::PeerProxies;
 use crate::ports::{PortRange, retry_accept};
-use crate::process::{ReplicaProcess, read_log_tail};
+use crate::process::ReplicaProcess;
 use crate::provision::{self, NewLedger};
 use crate::readiness::ReadinessProbe;
 use crate::replica_config::{ConfigWriter, load_previous_base_port};

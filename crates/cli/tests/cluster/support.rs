@@ -53,16 +53,13 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 
 /// Prints the end of each replica's log if the test is failing.
 fn print_logs_on_panic(cluster_directory: &std::path::Path) {
-    const LINE_COUNT: usize = 30;
     if !std::thread::panicking() {
         return;
     }
     for entry in
         std::fs::read_dir(cluster_directory.join("replicas")).into_iter().flatten().flatten()
     {
-        let log = std::fs::read_to_string(entry.path().join("server.log")).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let tail = lines[lines.len().saturating_sub(LINE_COUNT)..].join("\n");
+        let tail = zledger_testbed::read_log_tail(&entry.path().join("server.log"));
         eprintln!("--- log of {}\n{tail}", entry.file_name().display());
     }
 }
