@@ -54,10 +54,12 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     let (peer_network, peer_queues) = PeerNetwork::new(config, genesis.clone(), signer.region)?;
     let wan = wan::start(config, &genesis, &signer, senders.gateway.clone())?;
     let ports = ServerPorts::new(senders, peer_queues, wan, marker_file);
+    let defaults = Settings::default();
     let settings = Settings {
         election_timeout_ms: config.election_timeout_ms,
         link: config.link,
-        ..Settings::default()
+        snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
+        ..defaults
     };
     let incarnation = rand::random();
     let replica_config =
