@@ -321,13 +321,12 @@ impl Actor for Node {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let now = ports.now();
-        self.tick(now);
+        self.tick(ports.now());
         loop {
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
             self.forward_submissions(status, ports);
-            let due_time_us = self.propose_blocks(now, ports).unwrap_or(u64::MAX);
+            let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
             self.flush_consensus(ports)?;
             // Flushing can commit entries, change the role or grant reads.
             if self.consensus.get_status() == status && !self.reads.is_ready(self.dispatched_height)
