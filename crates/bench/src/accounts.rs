@@ -15,6 +15,10 @@ use crate::scenario::{Scenario, get_currency_decimals};
 const INDEX_BITS: u32 = 29;
 /// Closed accounts per currency and region; there are as many unknown ones.
 const INVALID_ACCOUNTS_PER_CURRENCY: u32 = 16;
+/// The default opening balance in minor units: 4 million debits of the default mean amount.
+const AMPLE_BALANCE: u64 = 20_000_000_000;
+/// Default opening balances shrink to keep a region's issuance at half of the ledger's supply cap.
+const MAX_DEFAULT_SUPPLY: u64 = 500_000_000_000_000_000;
 
 /// A region index and an account index in 32 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -74,10 +78,13 @@ impl AccountLayout {
     pub fn new(scenario: &Scenario, banks: Vec<Vec<u16>>, first_number: u64) -> Result<Self> {
         let describe_currency = |code: &String| {
             let decimals = get_currency_decimals(code)?;
-            let opening_balance = scenario.load.opening_balance.to_minor_units(decimals);
+            let opening_balance = match scenario.load.opening_balance {
+                Some(money) => money.to_minor_units(decimals),
+                None => AMPLE_BALANCE.min(MAX_DEFAULT_SUPPLY / u64::from(scenario.account_count)),
+            };
             Ok(CurrencyInfo { code: code.clone(), decimals, opening_balance })
         };
-        let hot_count = scenario.list_loads().iter().map(|load| load.hot_account_count).max();
+        let hot_count = scenario.list_loads()?.iter().map(|load| load.hot_account_count).max();
         Ok(Self {
             region_names: scenario.regions.clone(),
             banks,

@@ -59,7 +59,7 @@ pub struct Position {
 }
 
 /// The reasons that the workload provokes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reason {
     InsufficientFunds,
     AccountNotFound,
@@ -68,7 +68,7 @@ pub enum Reason {
     Other,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Status {
     Settled,
     Held,
@@ -154,6 +154,17 @@ pub struct Checkpoint {
     pub totals: Vec<Totals>,
 }
 
+impl Checkpoint {
+    /// Returns whether it includes the block at `heights[region]` of every region.
+    pub fn covers(&self, heights: &[u64]) -> bool {
+        self.heights.iter().zip(heights).all(|(covered, height)| covered >= height)
+    }
+
+    pub fn has_holds(&self) -> bool {
+        self.totals.iter().any(|totals| totals.held != 0)
+    }
+}
+
 /// A sequence that grows in fixed chunks, so that an append never copies earlier items.
 #[derive(Debug)]
 pub struct ChunkedList<T> {
@@ -180,16 +191,16 @@ impl<T> ChunkedList<T> {
         self.chunks.append(&mut other.chunks);
     }
 
-    pub fn len(&self) -> usize {
-        self.chunks.iter().map(Vec::len).sum()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flatten()
     }
 
-    pub fn iter_chunks_mut(&mut self) -> impl Iterator<Item = &mut [T]> {
-        self.chunks.iter_mut().map(Vec::as_mut_slice)
+    pub fn take_chunks(&mut self) -> Vec<Vec<T>> {
+        std::mem::take(&mut self.chunks)
+    }
+
+    pub fn push_chunk(&mut self, chunk: Vec<T>) {
+        self.chunks.push(chunk);
     }
 }
 
@@ -212,6 +223,13 @@ pub struct RegionHistory {
 impl RegionHistory {
     pub fn iter_transfers(&self) -> impl Iterator<Item = &TransferRecord> {
         self.live_transfers.iter().chain(self.backlog_transfers.iter())
+    }
+
+    /// Returns the position of the last transfer that any reply reported.
+    pub fn find_last_position(&self) -> Option<Position> {
+        let outcomes = self.iter_transfers().filter_map(|record| record.acknowledged);
+        let observed = self.observations.iter().filter_map(|observation| observation.outcome);
+        outcomes.chain(observed).map(|outcome| outcome.position).max()
     }
 
     /// Moves the requests that `other` recorded into this history.

@@ -1,8 +1,38 @@
-//! Scenario runner, load generator and history checker.
-#![allow(dead_code)]
+//! Runs a scenario against real replica processes, and checks every answer that clients received.
+//!
+//! [`run_scenario`] starts a cluster, opens and funds the accounts, and runs the load while it
+//! performs the steps. It then ends all faults, looks up the final state through the public API,
+//! checks the clients' record against the ledger's promises, and returns a [`Report`].
+
 mod accounts;
+mod backlog;
 mod check;
+mod collect;
+mod context;
+mod demo;
+mod deployment;
+mod documents;
+mod evidence;
+mod expectations;
 mod history;
+mod load;
+mod metrics;
+mod monitor;
 mod parallel;
+mod progress;
+mod report;
+mod runner;
 pub mod scenario;
+mod session;
+mod setup;
+mod summary;
 mod workload;
+
+pub use check::{Violation, ViolationKind};
+pub use demo::{build_demo_scenario, format_demo_result};
+pub use deployment::ClusterLocation;
+pub use progress::Progress;
+pub use report::{Checked, PhaseReport, RegionReport, Report, RequestErrors, TimelinePoint};
+pub use runner::{RunOptions, run_scenario};
+pub use scenario::Scenario;
+pub use summary::format_summary;

@@ -114,7 +114,8 @@ impl Link {
         ensure_range("bandwidth_mbit", self.bandwidth_mbit, 1.0, 100_000.0)
     }
 
-    fn connects(&self, [first, second]: &[String; 2]) -> bool {
+    /// Returns whether this is the link between the two regions, in either order.
+    pub fn connects(&self, [first, second]: &[String; 2]) -> bool {
         self.between.contains(first) && self.between.contains(second)
     }
 }
@@ -157,13 +158,30 @@ impl Scenario {
         })
     }
 
-    /// Returns the initial load and the result of applying each `set_load` step to it.
-    pub fn list_loads(&self) -> Vec<Load> {
-        let changed = self.steps.iter().filter_map(|step| match &step.action {
-            Action::SetLoad { changes, .. } => self.load.apply_changes(changes).ok(),
-            _ => None,
+    /// Returns the initial conditions of the link between every pair of regions.
+    pub fn list_links(&self) -> Vec<Link> {
+        let pairs = self.regions.iter().enumerate().flat_map(|(index, first)| {
+            self.regions[index + 1..].iter().map(|second| [first.clone(), second.clone()])
         });
-        std::iter::once(self.load.clone()).chain(changed).collect()
+        pairs.map(|between| self.get_link(&between)).collect()
+    }
+
+    /// Returns every load that a region has at some point of the run.
+    pub fn list_loads(&self) -> Result<Vec<Load>> {
+        let mut current = vec![self.load.clone(); self.regions.len()];
+        let mut loads = vec![self.load.clone()];
+        for (index, step) in self.steps.iter().enumerate() {
+            let Action::SetLoad { region, changes } = &step.action else { continue };
+            for (load, name) in current.iter_mut().zip(&self.regions) {
+                if region.as_ref().is_none_or(|region| region == name) {
+                    let changed = load.apply_changes(changes);
+                    let validated = changed.and_then(|load| load.validate(self).map(|()| load));
+                    *load = validated.with_context(|| format!("step {} (set_load)", index + 1))?;
+                    loads.push(load.clone());
+                }
+            }
+        }
+        Ok(loads)
     }
 
     /// Checks every value and every reference to a region or replica.
@@ -186,7 +204,7 @@ impl Scenario {
         for (index, step) in self.steps.iter().enumerate() {
             step.validate(self).with_context(|| format!("step {} ({})", index + 1, step.name))?;
         }
-        Ok(())
+        self.list_loads().map(drop)
     }
 
     fn validate_link(&self, link: &Link, earlier_links: &[Link]) -> Result<()> {

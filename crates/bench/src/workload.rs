@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
+use rand_distr::{Exp1, Zipf};
 
-use crate::accounts::{Account, AccountLayout};
+use crate::accounts::{Account, AccountLayout, CurrencyInfo};
 use crate::history::Transfer;
 use crate::scenario::Load;
 
+/// In minor units.
+const DEFAULT_MAX_AMOUNT: u64 = 10_000;
 /// An overdraft asks for this many minor units on top of the opening balance: more than the
 /// credits of any run add up to.
 const OVERDRAFT_EXCESS: u64 = 100_000_000_000_000;
@@ -27,7 +28,7 @@ pub struct Workload {
     /// By currency, in minor units.
     max_amounts: Vec<u64>,
     hot_ranks: Zipf<f64>,
-    /// Absent if the load has no cross-region transfers.
+    /// Absent if no other region has a positive weight; all transfers are then local.
     destinations: Option<WeightedIndex<f64>>,
     /// Transfers by debit bank that do not fill a batch yet.
     partial_batches: Vec<Vec<Transfer>>,
@@ -42,28 +43,26 @@ impl Workload {
         region: usize,
         shuffle_seed: u64,
         stream_seed: u64,
-    ) -> Result<Self> {
+    ) -> Self {
         let mut weights = load.get_destination_weights(&layout.region_names);
         weights[region] = 0.0;
-        let destinations = (load.cross_region_percent > 0.0).then(|| WeightedIndex::new(weights));
-        let destinations = destinations.transpose().with_context(|| {
-            format!("destination_weights leaves {} no destination", layout.region_names[region])
-        })?;
         let ordinary_accounts = (0..layout.currencies.len())
             .map(|currency| ShuffledZipf::new(layout.get_ordinary_range(currency), load.zipf_exponent, shuffle_seed))
-            .collect::<Result<_>>()?;
-        let currencies = layout.currencies.iter();
-        Ok(Self {
+            .collect();
+        let get_max_amount = |currency: &CurrencyInfo| {
+            load.max_amount.map_or(DEFAULT_MAX_AMOUNT, |money| money.to_minor_units(currency.decimals))
+        };
+        Self {
             region,
             random: SmallRng::seed_from_u64(stream_seed),
             ordinary_accounts,
-            max_amounts: currencies.map(|currency| load.max_amount.to_minor_units(currency.decimals)).collect(),
-            hot_ranks: Zipf::new(f64::from(load.hot_account_count.max(1)), load.hot_zipf_exponent)?,
-            destinations,
+            max_amounts: layout.currencies.iter().map(get_max_amount).collect(),
+            hot_ranks: build_zipf(load.hot_account_count.max(1), load.hot_zipf_exponent),
+            destinations: WeightedIndex::new(weights).ok(),
             partial_batches: vec![Vec::new(); layout.get_bank_count()],
             load: load.clone(),
             layout,
-        })
+        }
     }
 
     /// Returns `batch_size` transfers of a single debit bank.
@@ -100,6 +99,16 @@ impl Workload {
     pub fn draw_remote_region(&mut self) -> usize {
         let region_count = self.layout.get_region_count();
         (self.region + self.random.random_range(1..region_count)) % region_count
+    }
+
+    /// Returns a uniformly distributed index below `length`.
+    pub fn draw_index(&mut self, length: usize) -> usize {
+        self.random.random_range(0..length)
+    }
+
+    /// Returns the seconds until the next arrival of a Poisson process with `rate` per second.
+    pub fn draw_interval(&mut self, rate: f64) -> f64 {
+        self.random.sample::<f64, _>(Exp1) / rate
     }
 
     fn draw_transfer(&mut self) -> Transfer {
@@ -165,6 +174,10 @@ impl Workload {
     }
 }
 
+fn build_zipf(count: u32, exponent: f64) -> Zipf<f64> {
+    Zipf::new(count.into(), exponent).expect("scenario validation bounds count and exponent")
+}
+
 /// Zipf ranks over a pseudo-random permutation of an index range, in constant memory.
 struct ShuffledZipf {
     range: std::ops::Range<u32>,
@@ -173,9 +186,9 @@ struct ShuffledZipf {
 }
 
 impl ShuffledZipf {
-    fn new(range: std::ops::Range<u32>, exponent: f64, seed: u64) -> Result<Self> {
+    fn new(range: std::ops::Range<u32>, exponent: f64, seed: u64) -> Self {
         let keys = SmallRng::seed_from_u64(seed ^ u64::from(range.start) << 32).random();
-        Ok(Self { ranks: Zipf::new(range.len() as f64, exponent)?, range, keys })
+        Self { ranks: build_zipf(range.len() as u32, exponent), range, keys }
     }
 
     fn draw_index(&self, random: &mut SmallRng) -> u32 {
@@ -211,7 +224,7 @@ mod tests {
     #[test]
     fn rank_permutation_is_a_bijection() {
         for length in [2, 3, 64, 1000] {
-            let zipf = ShuffledZipf::new(0..length, 1.0, 7).unwrap();
+            let zipf = ShuffledZipf::new(0..length, 1.0, 7);
             let values: BTreeSet<_> = (0..length).map(|rank| zipf.permute_rank(rank)).collect();
             assert!(values.into_iter().eq(0..length));
         }
@@ -224,7 +237,7 @@ mod tests {
              hot_credit_percent = 50; hot_debit_percent = 10; refund_percent = 5; overdraft_percent = 2",
         );
         let layout = Arc::new(layout);
-        let mut workload = Workload::new(layout.clone(), &scenario.load, 0, 1, 2).unwrap();
+        let mut workload = Workload::new(layout.clone(), &scenario.load, 0, 1, 2);
         let batches: Vec<_> = (0..1000).map(|_| workload.draw_batch(100)).collect();
         for batch in &batches {
             for transfer in batch {

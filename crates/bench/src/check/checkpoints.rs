@@ -16,7 +16,7 @@ pub fn check_checkpoints(layout: &AccountLayout, history: &History, violations: 
         }
     }
     for (previous, next) in chain.values().zip(chain.values().skip(1)) {
-        if previous.heights.iter().zip(&next.heights).any(|(old, new)| new < old) {
+        if !next.covers(&previous.heights) {
             let description = format_args!(
                 "checkpoint {} covers heights {:?}, after {:?}",
                 next.number, next.heights, previous.heights

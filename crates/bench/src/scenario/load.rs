@@ -39,10 +39,10 @@ pub struct Load {
     pub retry_delay_seconds: f64,
     /// Relative weights of the destination regions; equal if absent.
     pub destination_weights: Option<DestinationWeights>,
-    /// Amount issued to each account.
-    pub opening_balance: Money,
-    /// Amounts are uniform from one minor unit to this value.
-    pub max_amount: Money,
+    /// Amount issued to each account; ample if absent.
+    pub opening_balance: Option<Money>,
+    /// Amounts are uniform from one minor unit to this value; 10,000 minor units if absent.
+    pub max_amount: Option<Money>,
     /// Arrival rate of reads of this region's accounts.
     pub local_reads_per_second: f64,
     /// Arrival rate of reads of other regions' accounts.
@@ -69,8 +69,8 @@ impl Default for Load {
             retry_percent: 0.0,
             retry_delay_seconds: 0.0,
             destination_weights: None,
-            opening_balance: Money(200_000_000.0),
-            max_amount: Money(100.0),
+            opening_balance: None,
+            max_amount: None,
             local_reads_per_second: 0.0,
             remote_reads_per_second: 0.0,
             status_reads_per_second: 0.0,
@@ -114,11 +114,15 @@ impl Load {
             ("remote_reads_per_second", self.remote_reads_per_second, MAX_RATE),
             ("status_reads_per_second", self.status_reads_per_second, MAX_RATE),
             ("proof_reads_per_second", self.proof_reads_per_second, MAX_RATE),
-            ("opening_balance", self.opening_balance.0, 1e12),
-            ("max_amount", self.max_amount.0, 1e12),
+            ("opening_balance", self.opening_balance.map_or(0.0, |money| money.0), 1e12),
+            ("max_amount", self.max_amount.map_or(0.0, |money| money.0), 1e12),
         ] {
             ensure_range(name, value, 0.0, maximum)?;
         }
+        ensure!(
+            self.opening_balance == scenario.load.opening_balance,
+            "opening_balance cannot change after the accounts are funded"
+        );
         ensure_range("batch_size", self.batch_size, 1, 8192)?;
         let max_hot_account_count = scenario.account_count - 2 * scenario.currencies.len() as u32;
         ensure_range("hot_account_count", self.hot_account_count, 0, max_hot_account_count)?;

@@ -20,6 +20,8 @@ pub struct Step {
     pub label: Option<String>,
     /// Limits on the step.
     pub expect: StepExpectations,
+    /// Replaces the generated description in progress output. It has no key in the file format.
+    pub caption: Option<String>,
 }
 
 /// What a step does. `docs/benchmarking.md` describes the keys.
@@ -179,7 +181,7 @@ impl Step {
         if let Action::SetLoad { changes, .. } | Action::SetLink { changes, .. } = &mut action {
             *changes = changed_keys;
         }
-        Ok(Self { name, action, label, expect })
+        Ok(Self { name, action, label, expect, caption: None })
     }
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
@@ -193,18 +195,15 @@ impl Step {
 }
 
 impl Action {
+    /// Returns whether the action changes a link or a process, which needs a local cluster.
+    pub(crate) fn is_fault(&self) -> bool {
+        !matches!(self, Self::Run { .. } | Self::SetLoad { .. } | Self::Backlog { .. } | Self::Drain { .. })
+    }
+
     fn validate(&self, scenario: &Scenario) -> Result<()> {
         match self {
             Self::Run { seconds } => ensure_range("seconds", *seconds, 0.0, MAX_SECONDS),
-            Self::SetLoad { region, changes } => {
-                region.iter().try_for_each(|region| scenario.find_region(region).map(drop))?;
-                let load = scenario.load.apply_changes(changes)?;
-                ensure!(
-                    load.opening_balance == scenario.load.opening_balance,
-                    "opening_balance cannot change after the accounts are funded"
-                );
-                load.validate(scenario)
-            }
+            Self::SetLoad { region, .. } => region.iter().try_for_each(|region| scenario.find_region(region).map(drop)),
             Self::SetLink { between, changes } => {
                 scenario.find_pair(between)?;
                 scenario.get_link(between).apply_changes(changes).map(drop)

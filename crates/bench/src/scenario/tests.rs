@@ -28,9 +28,9 @@ fn every_project_scenario_is_valid() {
 fn set_load_replaces_only_its_keys() {
     let step = r#"action = "set_load"; region = "fra"; transfers_per_second = "max"; max_amount = "2.50"; destination_weights = { sg = 3 }"#;
     let scenario = parse_step(step).unwrap();
-    let changed = &scenario.list_loads()[1];
+    let changed = &scenario.list_loads().unwrap()[1];
     assert_eq!(changed.transfers_per_second, Rate::ClosedLoop);
-    assert_eq!(changed.max_amount.to_minor_units(2), 250);
+    assert_eq!(changed.max_amount.unwrap().to_minor_units(2), 250);
     assert_eq!(changed.get_destination_weights(&scenario.regions), [3.0, 0.0]);
     assert_eq!(changed.opening_balance, scenario.load.opening_balance);
     assert_eq!(&changed.apply_changes(&toml::Table::new()).unwrap(), changed);

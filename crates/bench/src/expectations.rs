@@ -1,0 +1,123 @@
+//! Compares measurements with the limits of a scenario.
+
+use crate::metrics::Phase;
+use crate::report::{PhaseReport, Report};
+use crate::scenario::Scenario;
+
+const GIB: f64 = (1u64 << 30) as f64;
+
+/// Adds a message to `failures` for each limit of the phase's step that does not hold.
+pub fn check_step_expectations(scenario: &Scenario, phase: &Phase, measured: &PhaseReport, failures: &mut Vec<String>) {
+    let step = &scenario.steps[phase.step_index];
+    let expect = &step.expect;
+    let name = step.label.clone().unwrap_or_else(|| format!("step {}", phase.step_index + 1));
+    failures.extend(check_maximum(&name, "max_seconds", expect.max_seconds, measured.seconds));
+    for (source, region) in scenario.regions.iter().enumerate() {
+        let (subject, report) = (format!("{name} in {region}"), &measured.regions[region]);
+        if expect.alarm.contains(region) && !phase.alarms.iter().any(|alarm| alarm.region == region.as_str()) {
+            failures.push(format!("{subject}: no alarm names the region"));
+        }
+        if expect.writes_refused.contains(region) {
+            if report.acknowledged_count > 0 {
+                failures.push(format!("{subject}: {} writes were acknowledged, expected 0", report.acknowledged_count));
+            }
+            continue;
+        }
+        for (key, limit, actual) in [
+            ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
+            ("max_p99_ms", expect.max_p99_ms, report.local_p99_ms),
+            ("max_cross_region_p99_ms", expect.max_cross_region_p99_ms, report.cross_region_final_p99_ms),
+            ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
+            ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
+        ] {
+            failures.extend(check_maximum(&subject, key, limit, actual));
+        }
+        // Without an oscillation, the limits on autonomous entries apply to every link.
+        let is_counted = |other| phase.oscillating_links.is_empty() || phase.oscillating_links.contains(&(source, other));
+        let allowed = expect.min_autonomous_entries.unwrap_or(0)..=expect.max_autonomous_entries.unwrap_or(u64::MAX);
+        for (other, other_name) in scenario.regions.iter().enumerate() {
+            if let Some(entries) = report.autonomous_entries_by_link.get(other_name)
+                && is_counted(other)
+                && !allowed.contains(entries)
+            {
+                failures.push(format!("{subject}: the link to {other_name} has {entries} autonomous entries, expected {allowed:?}"));
+            }
+        }
+    }
+}
+
+/// Checks the top-level `[expect]`, and that every alarm is one that some step expects.
+pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
+    let expect = &scenario.expect;
+    for (key, limit, actual) in [
+        ("max_replica_rss_gib", expect.max_replica_rss_gib, report.peak_replica_rss_bytes as f64 / GIB),
+        ("max_disk_gb", expect.max_disk_gb, report.disk_bytes as f64 / 1e9),
+        ("max_restart_seconds", expect.max_restart_seconds, report.restart_seconds),
+        (
+            "max_checkpoint_covering_backlog_seconds",
+            expect.max_checkpoint_covering_backlog_seconds,
+            report.checkpoint_covering_backlog_seconds,
+        ),
+    ] {
+        report.failed_expectations.extend(check_maximum("run", key, limit, actual));
+    }
+    for alarm in &report.alarms {
+        if !scenario.steps.iter().flat_map(|step| &step.expect.alarm).any(|region| alarm.region == region.as_str()) {
+            report.failed_expectations.push(format!("run: unexpected alarm {:?} about {}", alarm.kind, alarm.region));
+        }
+    }
+}
+
+fn check_maximum(subject: &str, key: &str, limit: Option<f64>, actual: f64) -> Option<String> {
+    limit.filter(|&limit| actual > limit).map(|limit| format!("{subject}: {actual:.2} exceeds {key} = {limit}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::accounts::tests::build_scenario;
+    use crate::monitor::Sample;
+    use crate::report::RegionReport;
+
+    fn list_failures(expect: &str) -> Vec<String> {
+        let (scenario, _) = build_scenario(&format!("[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}"));
+        let sample = Sample { time: 0, heights: Vec::new(), links: Vec::new() };
+        let phase = Phase {
+            step_index: 0,
+            first_sample: sample.clone(),
+            last_sample: sample,
+            gap_origin: 0,
+            last_heal_at: 0,
+            oscillating_links: [(0, 1), (1, 0)].into(),
+            alarms: Vec::new(),
+        };
+        let build_region = |other: &str, local_p99_ms, acknowledged_count, entries| RegionReport {
+            local_p99_ms,
+            acknowledged_count,
+            autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
+            ..RegionReport::default()
+        };
+        let regions = [("sg".into(), build_region("fra", 5.0, 100, 1)), ("fra".into(), build_region("sg", 10_000.0, 0, 3))];
+        let measured = PhaseReport { start_seconds: 0.0, seconds: 2.0, regions: regions.into() };
+        let mut failures = Vec::new();
+        check_step_expectations(&scenario, &phase, &measured, &mut failures);
+        failures
+    }
+
+    #[test]
+    fn limits_apply_to_each_region() {
+        assert_eq!(list_failures("max_p99_ms = 6"), ["step 1 in fra: 10000.00 exceeds max_p99_ms = 6"]);
+        assert_eq!(list_failures("max_seconds = 1"), ["step 1: 2.00 exceeds max_seconds = 1"]);
+        assert_eq!(list_failures("alarm = [\"sg\"]"), ["step 1 in sg: no alarm names the region"]);
+        assert_eq!(
+            list_failures("min_autonomous_entries = 1, max_autonomous_entries = 2"),
+            ["step 1 in fra: the link to sg has 3 autonomous entries, expected 1..=2"]
+        );
+    }
+
+    #[test]
+    fn a_refusing_region_must_acknowledge_nothing_and_has_no_latency_limit() {
+        assert!(list_failures("max_p99_ms = 6, writes_refused = [\"fra\"]").is_empty());
+        assert_eq!(list_failures("writes_refused = [\"sg\"]"), ["step 1 in sg: 100 writes were acknowledged, expected 0"]);
+    }
+}

@@ -1,0 +1,145 @@
+//! Turns the record of a run into its report, after the cluster has stopped.
+
+use zledger_client::api::StepKind;
+use zledger_types::Genesis;
+
+use super::drain::CompleteDrain;
+use crate::accounts::AccountLayout;
+use crate::check::{Violations, check_history};
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::expectations::{check_run_expectations, check_step_expectations};
+use crate::history::{History, RegionHistory, Status, Totals, to_seconds};
+use crate::metrics::{Measurements, Phase};
+use crate::monitor::Sample;
+use crate::parallel::map_regions;
+use crate::report::{Checked, Report};
+use crate::session::Recording;
+
+/// Everything that a run has recorded.
+pub struct RunRecord {
+    /// The fields that the runner measures directly.
+    pub report: Report,
+    pub errors: Vec<String>,
+    /// By region.
+    pub recordings: Vec<Recording>,
+    pub phases: Vec<Phase>,
+    pub samples: Vec<Sample>,
+    pub last_drain: Option<CompleteDrain>,
+    pub total_wan_bytes: u64,
+    /// The counters before set-up; absent for a new ledger.
+    pub initial_sample: Option<Sample>,
+    pub initial_totals: Vec<Totals>,
+    pub first_checkpoint: u64,
+    /// Whether the final state was collected, without which the checker cannot run.
+    pub is_complete: bool,
+}
+
+impl RunRecord {
+    pub fn new(layout: &AccountLayout) -> Self {
+        Self {
+            report: Report::default(),
+            errors: Vec::new(),
+            recordings: layout.region_names.iter().map(|_| Recording::default()).collect(),
+            phases: Vec::new(),
+            samples: Vec::new(),
+            last_drain: None,
+            total_wan_bytes: 0,
+            initial_sample: None,
+            initial_totals: vec![Totals::default(); layout.currencies.len()],
+            first_checkpoint: 1,
+            is_complete: false,
+        }
+    }
+
+    pub fn build_report(mut self, context: &Context, genesis: &Genesis) -> Report {
+        self.report_phases(context);
+        self.report_drain();
+        check_run_expectations(&context.scenario, &mut self.report);
+
+        let (mut report, mut violations) = (self.report, Violations::default());
+        let mut history = History { regions: Vec::new(), initial_totals: self.initial_totals };
+        let mut evidence = Vec::new();
+        for recording in self.recordings {
+            history.regions.push(recording.history);
+            evidence.push(recording.evidence);
+            violations.merge(recording.violations);
+            for (kind, errors) in recording.errors {
+                report.request_errors.entry(kind).or_default().merge(errors);
+            }
+        }
+        if self.is_complete {
+            violations.merge(check_history(&context.layout, &history));
+            let verify_evidence = |region: usize| evidence[region].verify(&context.layout, genesis, &history.regions[region].checkpoints);
+            map_regions(evidence.len(), verify_evidence).into_iter().for_each(|found| violations.merge(found));
+            report.checked = count_checked(&history.regions, &evidence);
+            let proofs = evidence.into_iter().flat_map(|evidence| evidence.proofs).map(|sample| sample.proof);
+            report.sample_proof = proofs.max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
+        }
+        report.violations = violations.into_list();
+        report.errors = self.errors;
+        report.passed = report.violations.is_empty() && report.failed_expectations.is_empty() && report.errors.is_empty();
+        report
+    }
+
+    fn report_phases(&mut self, context: &Context) {
+        let measurements = Measurements::compute(context, &self.recordings, &self.phases, &self.samples);
+        for (phase, measured) in measurements.phases {
+            let step = &context.scenario.steps[phase.step_index];
+            check_step_expectations(&context.scenario, phase, &measured, &mut self.report.failed_expectations);
+            if let Some(label) = &step.label {
+                self.report.phases.insert(label.clone(), measured);
+            }
+        }
+        self.report.timeline = measurements.timeline;
+    }
+
+    /// Counts the endings of the last drain's backlog from the clients' record, not from counters.
+    fn report_drain(&mut self) {
+        let report = &mut self.report;
+        let Some(drain) = &self.last_drain else {
+            let records = self.recordings.iter().flat_map(|recording| recording.history.iter_transfers());
+            let transfer_count = records.filter(|record| record.transfer.is_cross_region()).count();
+            if transfer_count > 0 {
+                report.wan_bytes_per_transfer = self.total_wan_bytes as f64 / transfer_count as f64;
+            }
+            return;
+        };
+        report.drain_seconds = to_seconds(drain.ended_at - drain.started_at);
+        for (&(source, destination), range) in &drain.backlog {
+            let initial = self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
+            let skipped_count = range.start.saturating_sub(initial.unwrap_or_default().sent_count);
+            let statuses = list_channel_statuses(&self.recordings[source].history, destination);
+            let buffered_count = range.end - range.start;
+            for status in statuses.skip(skipped_count as usize).take(buffered_count as usize) {
+                report.credited_count += u64::from(status == Status::Settled);
+                report.refunded_count += u64::from(matches!(status, Status::Refunded(_)));
+            }
+            report.buffered_count += buffered_count;
+        }
+        report.wan_bytes_per_transfer = drain.wan_bytes as f64 / report.buffered_count.max(1) as f64;
+    }
+}
+
+/// Returns the final statuses of the holds toward `destination`, in the order of their channel.
+fn list_channel_statuses(history: &RegionHistory, destination: usize) -> impl Iterator<Item = Status> {
+    let records = history.iter_transfers().filter(|record| record.transfer.credit.get_region() == destination);
+    let outcomes = records.filter_map(|record| record.final_outcome);
+    let mut holds: Vec<_> = outcomes.filter(|outcome| !matches!(outcome.status, Status::Rejected(_))).collect();
+    holds.sort_unstable_by_key(|outcome| outcome.position);
+    holds.into_iter().map(|outcome| outcome.status)
+}
+
+fn count_checked(regions: &[RegionHistory], evidence: &[Evidence]) -> Checked {
+    let sum = |count: fn(&RegionHistory) -> usize| regions.iter().map(count).sum();
+    Checked {
+        transfer_count: sum(|region| region.iter_transfers().count()),
+        repeated_reply_count: sum(|region| region.observations.iter().count()),
+        account_count: sum(|region| region.final_balances.len()),
+        local_read_count: sum(|region| region.local_reads.iter().count()),
+        remote_read_count: sum(|region| region.remote_reads.iter().count()),
+        checkpoint_count: regions.iter().map(|region| region.checkpoints.len()).max().unwrap_or(0),
+        receipt_count: evidence.iter().map(Evidence::count_receipts).sum(),
+        proof_count: evidence.iter().map(|evidence| evidence.proofs.len()).sum(),
+    }
+}
