@@ -201,7 +201,8 @@ pub(crate) mod tests {
             [load]
             opening_balance = 10
         "#;
-        let scenario = Scenario::parse(&format!("{header}{}", load_keys.replace("; ", "\n"))).unwrap();
+        let scenario =
+            Scenario::parse(&format!("{header}{}", load_keys.replace("; ", "\n"))).unwrap();
         let layout = AccountLayout::new(&scenario, vec![vec![1, 2, 3], vec![4, 5, 6]], 1).unwrap();
         (scenario, layout)
     }
@@ -211,7 +212,8 @@ pub(crate) mod tests {
         let (_, layout) = build_scenario("hot_account_count = 2");
         for currency in 0..3 {
             let accounts = layout.get_funded_range().map(|index| Account::new(1, index));
-            let count = accounts.filter(|&account| layout.get_currency(account) == currency).count();
+            let count =
+                accounts.filter(|&account| layout.get_currency(account) == currency).count();
             assert_eq!(layout.count_funded_accounts(currency), count as u64);
         }
     }

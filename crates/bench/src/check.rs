@@ -35,7 +35,8 @@ pub(crate) fn check_history(layout: &AccountLayout, history: &History) -> Violat
         let mut violations = Violations::default();
         let credits = IncomingCredit::collect(&orders, region);
         let order = &orders[region];
-        let timelines = balances::replay_region(layout, history, region, order, &credits, &mut violations);
+        let timelines =
+            balances::replay_region(layout, history, region, order, &credits, &mut violations);
         reads::check_reads(layout, history, region, order, &timelines, &mut violations);
         violations
     }));

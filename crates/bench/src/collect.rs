@@ -22,7 +22,10 @@ const LOOKUP_SIZE: usize = 4096;
 const PROOFS_PER_CLASS: usize = 12;
 
 /// Resends every transfer whose first submission got no answer.
-pub async fn resend_unknown_transfers(session: &Arc<Session>, history: &RegionHistory) -> Result<()> {
+pub async fn resend_unknown_transfers(
+    session: &Arc<Session>,
+    history: &RegionHistory,
+) -> Result<()> {
     let unknown = history.iter_transfers().filter(|record| record.acknowledged.is_none());
     let mut by_bank = vec![Vec::new(); session.banks.len()];
     for record in unknown {
@@ -36,7 +39,11 @@ pub async fn resend_unknown_transfers(session: &Arc<Session>, history: &RegionHi
 }
 
 /// Sets the final outcome of every transfer in `records`, in a list of unspecified order.
-pub async fn lookup_final_outcomes(session: &Arc<Session>, records: &mut ChunkedList<TransferRecord>, stage: &Stage) -> Result<()> {
+pub async fn lookup_final_outcomes(
+    session: &Arc<Session>,
+    records: &mut ChunkedList<TransferRecord>,
+    stage: &Stage,
+) -> Result<()> {
     let jobs = records.take_chunks().into_iter().map(|mut chunk| {
         let (session, stage) = (session.clone(), stage.clone());
         async move {
@@ -53,15 +60,23 @@ pub async fn lookup_final_outcomes(session: &Arc<Session>, records: &mut Chunked
     first_error.context("cannot look up the final outcomes")
 }
 
-async fn lookup_chunk(session: &Session, chunk: &mut [TransferRecord], stage: &Stage) -> Result<()> {
-    let get_bank = |record: &TransferRecord| session.context.layout.get_bank_index(record.transfer.debit);
+async fn lookup_chunk(
+    session: &Session,
+    chunk: &mut [TransferRecord],
+    stage: &Stage,
+) -> Result<()> {
+    let get_bank =
+        |record: &TransferRecord| session.context.layout.get_bank_index(record.transfer.debit);
     // A stable sort keeps neighbours in the log together, which the replica reads in one piece.
     chunk.sort_by_cached_key(get_bank);
     for bank_records in chunk.chunk_by_mut(|first, second| get_bank(first) == get_bank(second)) {
         for records in bank_records.chunks_mut(LOOKUP_SIZE) {
             let transfers: Vec<Transfer> = records.iter().map(|record| record.transfer).collect();
             let outcomes = session.lookup_transfers(&transfers).await?;
-            records.iter_mut().zip(outcomes).for_each(|(record, outcome)| record.final_outcome = outcome);
+            records
+                .iter_mut()
+                .zip(outcomes)
+                .for_each(|(record, outcome)| record.final_outcome = outcome);
             stage.advance(records.len() as u64);
         }
     }
@@ -69,7 +84,11 @@ async fn lookup_chunk(session: &Session, chunk: &mut [TransferRecord], stage: &S
 }
 
 /// Returns, in index order, the funded accounts of `region` that any transfer names.
-pub fn list_touched_accounts(layout: &AccountLayout, recordings: &[Recording], region: usize) -> Vec<Account> {
+pub fn list_touched_accounts(
+    layout: &AccountLayout,
+    recordings: &[Recording],
+    region: usize,
+) -> Vec<Account> {
     let mut is_touched = vec![false; layout.get_funded_range().len()];
     let records = recordings.iter().flat_map(|recording| recording.history.iter_transfers());
     let accounts = records.flat_map(|record| [record.transfer.debit, record.transfer.credit]);
@@ -89,32 +108,53 @@ pub async fn lookup_final_balances(
     stage: &Stage,
 ) -> Result<Vec<(Account, Option<Balance>)>> {
     let jobs = accounts.chunks(LOOKUP_SIZE).map(|accounts| {
-        let (session, auditor, accounts, stage) = (session.clone(), auditor.clone(), accounts.to_vec(), stage.clone());
+        let (session, auditor, accounts, stage) =
+            (session.clone(), auditor.clone(), accounts.to_vec(), stage.clone());
         async move {
             let layout = &session.context.layout;
-            let ids: Vec<_> = accounts.iter().map(|&account| build_account_id(layout, account)).collect();
+            let ids: Vec<_> =
+                accounts.iter().map(|&account| build_account_id(layout, account)).collect();
             let replies = auditor.lookup_accounts(&ids).await?;
-            ensure!(replies.len() == ids.len(), "a lookup of {} ids has {} results", ids.len(), replies.len());
+            ensure!(
+                replies.len() == ids.len(),
+                "a lookup of {} ids has {} results",
+                ids.len(),
+                replies.len()
+            );
             let convert = |account, reply: api::Account| {
                 let balance = convert_account(layout, account, &reply);
                 balance.map_err(|error| session.record_invalid_reply(&reply.id, error)).ok()
             };
             stage.advance(ids.len() as u64);
             let pairs = accounts.into_iter().zip(replies);
-            Ok(Vec::from_iter(pairs.map(|(account, reply)| (account, reply.and_then(|reply| convert(account, reply))))))
+            Ok(Vec::from_iter(pairs.map(|(account, reply)| {
+                (account, reply.and_then(|reply| convert(account, reply)))
+            })))
         }
     });
-    Ok(run_jobs(CONCURRENT_REQUESTS, jobs).await.context("cannot look up the final balances")?.concat())
+    Ok(run_jobs(CONCURRENT_REQUESTS, jobs)
+        .await
+        .context("cannot look up the final balances")?
+        .concat())
 }
 
-pub async fn fetch_checkpoints(session: &Arc<Session>, auditor: &Client, numbers: RangeInclusive<u64>) -> Result<Vec<Checkpoint>> {
+pub async fn fetch_checkpoints(
+    session: &Arc<Session>,
+    auditor: &Client,
+    numbers: RangeInclusive<u64>,
+) -> Result<Vec<Checkpoint>> {
     let jobs = numbers.map(|number| {
         let (session, auditor) = (session.clone(), auditor.clone());
         async move {
             let region = session.get_region_name();
             let reply = auditor.get_checkpoint(region, Some(number)).await;
-            let reply = reply.with_context(|| format!("cannot read checkpoint {number} in {region}"))?;
-            ensure!(reply.number == number, "{region} served checkpoint {} for {number}", reply.number);
+            let reply =
+                reply.with_context(|| format!("cannot read checkpoint {number} in {region}"))?;
+            ensure!(
+                reply.number == number,
+                "{region} served checkpoint {} for {number}",
+                reply.number
+            );
             convert_checkpoint(&session.context.layout, &reply)
         }
     });
@@ -134,13 +174,25 @@ pub async fn fetch_final_proofs(session: &Session, recording: &mut Recording) ->
             class.pop_last();
         }
     }
-    let fetches = classes.into_values().flat_map(BTreeMap::into_values).map(|(transfer, outcome)| async move {
-        anyhow::Ok((transfer, outcome, session.read_proof(transfer).await?))
-    });
-    for (transfer, outcome, proof) in futures_util::future::try_join_all(fetches).await.context("cannot fetch a proof")? {
+    let fetches = classes.into_values().flat_map(BTreeMap::into_values).map(
+        |(transfer, outcome)| async move {
+            anyhow::Ok((transfer, outcome, session.read_proof(transfer).await?))
+        },
+    );
+    for (transfer, outcome, proof) in
+        futures_util::future::try_join_all(fetches).await.context("cannot fetch a proof")?
+    {
         match proof {
-            Some(proof) => recording.evidence.proofs.push(ProofSample { transfer, outcome, proof, is_complete: true }),
-            None => recording.violations.add(ViolationKind::InvalidProof, format_args!("transfer {} has no proof", transfer.id)),
+            Some(proof) => recording.evidence.proofs.push(ProofSample {
+                transfer,
+                outcome,
+                proof,
+                is_complete: true,
+            }),
+            None => recording.violations.add(
+                ViolationKind::InvalidProof,
+                format_args!("transfer {} has no proof", transfer.id),
+            ),
         }
     }
     Ok(())

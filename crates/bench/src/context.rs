@@ -46,7 +46,8 @@ impl Context {
     /// Unless the ledger `is_new`, account numbers and ids are random, to miss its earlier ones.
     pub fn new(scenario: Scenario, cluster_file: ClusterFile, is_new: bool) -> Result<Self> {
         let nonce = if is_new { 0 } else { rand::random_range(1..100_000) };
-        let list_banks = |name| cluster_file.regions[name].banks[..scenario.bank_count.into()].to_vec();
+        let list_banks =
+            |name| cluster_file.regions[name].banks[..scenario.bank_count.into()].to_vec();
         let banks = scenario.regions.iter().map(list_banks).collect();
         Ok(Self {
             layout: Arc::new(AccountLayout::new(&scenario, banks, nonce * 1_000_000_000 + 1)?),
@@ -73,11 +74,17 @@ impl Context {
     pub fn create_client(&self, credential: &str, traffic: Traffic) -> Result<Client> {
         let file = &self.cluster_file;
         let files = file.credentials.get(credential);
-        let files = files.with_context(|| format!("cluster.json has no credential {credential:?}"))?;
+        let files =
+            files.with_context(|| format!("cluster.json has no credential {credential:?}"))?;
         let regions = file.regions.iter().map(|(name, region)| {
             (name.clone(), region.replicas.iter().map(|replica| replica.url.clone()).collect())
         });
-        let mut config = ClientConfig::new(&file.ca_certificate, &files.certificate, &files.key, regions.collect());
+        let mut config = ClientConfig::new(
+            &file.ca_certificate,
+            &files.certificate,
+            &files.key,
+            regions.collect(),
+        );
         config.timeout = if traffic == Traffic::Live { LIVE_TIMEOUT } else { BULK_TIMEOUT };
         let process_count = self.scenario.regions.len() * usize::from(self.scenario.replica_count);
         if traffic == Traffic::Bulk || 2 * count_cores() < process_count {

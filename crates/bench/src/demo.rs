@@ -22,7 +22,9 @@ fn scale_scenario(core_count: usize) -> Scenario {
     let scale_count = |count: f64| (count * scale / 10.0).round().max(1.0) * 10.0;
     scenario.account_count = scale_count(scenario.account_count.into()) as u32;
     let load = &mut scenario.load;
-    let Rate::OpenLoop(full_rate) = load.transfers_per_second else { unreachable!("demo.toml has a fixed rate") };
+    let Rate::OpenLoop(full_rate) = load.transfers_per_second else {
+        unreachable!("demo.toml has a fixed rate")
+    };
     let rate = scale_count(full_rate);
     load.transfers_per_second = Rate::OpenLoop(rate);
     load.local_reads_per_second = scale_count(load.local_reads_per_second);
@@ -31,13 +33,23 @@ fn scale_scenario(core_count: usize) -> Scenario {
         step.caption = Some(match (&mut step.action, step.label.as_deref()) {
             (Action::Cut(_), _) => "Cutting every link between the regions".into(),
             (Action::Heal(_), _) => "Restoring the links".into(),
-            (Action::Drain { .. }, _) => "Reconciling: each destination credits or refuses each held transfer".into(),
+            (Action::Drain { .. }, _) => {
+                "Reconciling: each destination credits or refuses each held transfer".into()
+            }
             (Action::Backlog { transfers, .. }, _) => {
                 *transfers = scale_count(*transfers as f64) as u64;
-                format!("Fast-forwarding the outage: {} more cross-region transfers per region", HumanCount(*transfers))
+                format!(
+                    "Fast-forwarding the outage: {} more cross-region transfers per region",
+                    HumanCount(*transfers)
+                )
             }
-            (_, Some("baseline")) => format!("Settling {} transfers/s per region, 15% of them cross-region", HumanCount(rate as u64)),
-            (_, Some("outage")) => "Settling locally; cross-region transfers are held at their source".into(),
+            (_, Some("baseline")) => format!(
+                "Settling {} transfers/s per region, 15% of them cross-region",
+                HumanCount(rate as u64)
+            ),
+            (_, Some("outage")) => {
+                "Settling locally; cross-region transfers are held at their source".into()
+            }
             (_, Some(_)) => "Settling normally again".into(),
             (_, None) => "Connecting the banks".into(),
         });
@@ -48,7 +60,9 @@ fn scale_scenario(core_count: usize) -> Scenario {
 /// Returns what the demo prints after its run.
 pub fn format_demo_result(report: &Report) -> String {
     let mut sections = Vec::new();
-    if let (true, Some(reconciliation), Some(proof)) = (report.passed, &report.reconciliation, &report.sample_proof) {
+    if let (true, Some(reconciliation), Some(proof)) =
+        (report.passed, &report.reconciliation, &report.sample_proof)
+    {
         sections.push(format_phases(report));
         sections.push(format!("The backlog\n  {}", describe_drain(report)));
         sections.push(format_reconciliation(reconciliation));
@@ -70,12 +84,15 @@ fn format_phases(report: &Report) -> String {
             regions.map(|region| region.error_count).sum::<u64>().to_string(),
         ]
     });
-    let table = format_table(["phase", "transfers/s", "local p50 ms", "local p99 ms", "errors"], 1, rows);
+    let table =
+        format_table(["phase", "transfers/s", "local p50 ms", "local p99 ms", "errors"], 1, rows);
     format!("Settlement in all regions (latency of the slowest)\n{table}")
 }
 
 fn format_reconciliation(reconciliation: &api::Reconciliation) -> String {
-    let corridors = reconciliation.channels.chunk_by(|first, second| (&first.source, &first.destination) == (&second.source, &second.destination));
+    let corridors = reconciliation.channels.chunk_by(|first, second| {
+        (&first.source, &first.destination) == (&second.source, &second.destination)
+    });
     let corridor_rows = corridors.map(|currencies| {
         let sum = |get_tally: fn(&api::ChannelReport) -> &api::Tally| {
             HumanCount(currencies.iter().map(|channel| get_tally(channel).count).sum()).to_string()
@@ -100,7 +117,8 @@ fn format_reconciliation(reconciliation: &api::Reconciliation) -> String {
 }
 
 fn format_proof(proof: &api::Proof) -> String {
-    let api::TransferRequest { id, debit_account, credit_account, amount, currency, .. } = &proof.transfer;
+    let api::TransferRequest { id, debit_account, credit_account, amount, currency, .. } =
+        &proof.transfer;
     let mut lines = vec![
         format!("A proof, verified offline against the root of checkpoint {}", proof.checkpoint),
         format!("  root      {}", proof.root),

@@ -34,28 +34,38 @@ pub(crate) struct Deployment {
 }
 
 impl Deployment {
-    pub async fn open(location: &ClusterLocation, binary: &Path, scenario: &Scenario) -> Result<Self> {
+    pub async fn open(
+        location: &ClusterLocation,
+        binary: &Path,
+        scenario: &Scenario,
+    ) -> Result<Self> {
         match location {
             ClusterLocation::Temporary => {
                 let directory = create_temporary_directory()?;
                 let deployment = Self::start(directory.path(), binary, scenario).await?;
                 Ok(Self { _temporary_directory: Some(directory), ..deployment })
             }
-            ClusterLocation::Directory(directory) => match Controller::new(directory).get_status().await {
-                Ok(_) => Self::attach(&directory.join(ClusterFile::FILE_NAME), scenario).await,
-                Err(_) => Self::start(directory, binary, scenario).await,
-            },
+            ClusterLocation::Directory(directory) => {
+                match Controller::new(directory).get_status().await {
+                    Ok(_) => Self::attach(&directory.join(ClusterFile::FILE_NAME), scenario).await,
+                    Err(_) => Self::start(directory, binary, scenario).await,
+                }
+            }
             ClusterLocation::Existing(path) => Self::attach(path, scenario).await,
         }
     }
 
     async fn start(directory: &Path, binary: &Path, scenario: &Scenario) -> Result<Self> {
         let is_new = load_topology(directory)?.is_none();
-        let topology = Topology::new(&scenario.regions, scenario.replica_count, scenario.bank_count);
+        let topology =
+            Topology::new(&scenario.regions, scenario.replica_count, scenario.bank_count);
         let mut options = ClusterOptions::new(directory, binary, topology);
-        options.peer_proxies = scenario.steps.iter().any(|step| matches!(step.action, Action::Isolate(_)));
+        options.peer_proxies =
+            scenario.steps.iter().any(|step| matches!(step.action, Action::Isolate(_)));
         for link in scenario.list_links() {
-            options.links.push(LinkOptions { conditions: to_conditions(&link), between: link.between });
+            options
+                .links
+                .push(LinkOptions { conditions: to_conditions(&link), between: link.between });
         }
         let cluster = Cluster::start(options).await?;
         Ok(Self {
@@ -69,16 +79,27 @@ impl Deployment {
 
     async fn attach(path: &Path, scenario: &Scenario) -> Result<Self> {
         let cluster_file = ClusterFile::load(path)?;
-        check_topology(&cluster_file, scenario).with_context(|| format!("the scenario does not fit {}", path.display()))?;
+        check_topology(&cluster_file, scenario)
+            .with_context(|| format!("the scenario does not fit {}", path.display()))?;
         let directory = std::path::absolute(path)?.with_file_name("");
         let controller = Controller::new(&directory);
         let controller = controller.get_status().await.is_ok().then_some(controller);
         if let Some(controller) = &controller {
             reset_links(controller, scenario).await?;
         } else if let Some(step) = scenario.steps.iter().find(|step| step.action.is_fault()) {
-            anyhow::bail!("action {:?} needs a cluster that `zledger dev up` runs in {}", step.name, directory.display());
+            anyhow::bail!(
+                "action {:?} needs a cluster that `zledger dev up` runs in {}",
+                step.name,
+                directory.display()
+            );
         }
-        Ok(Self { cluster_file, controller, is_new: false, _cluster: None, _temporary_directory: None })
+        Ok(Self {
+            cluster_file,
+            controller,
+            is_new: false,
+            _cluster: None,
+            _temporary_directory: None,
+        })
     }
 }
 
@@ -106,7 +127,8 @@ fn check_topology(cluster_file: &ClusterFile, scenario: &Scenario) -> Result<()>
     for (name, region) in &cluster_file.regions {
         let (replica_count, bank_count) = (region.replicas.len(), region.banks.len());
         ensure!(
-            replica_count == usize::from(scenario.replica_count) && bank_count >= usize::from(scenario.bank_count),
+            replica_count == usize::from(scenario.replica_count)
+                && bank_count >= usize::from(scenario.bank_count),
             "region {name} has {replica_count} replicas and {bank_count} banks, expected {} and {}",
             scenario.replica_count,
             scenario.bank_count

@@ -13,7 +13,11 @@ pub fn format_amount(minor_units: u64, decimals: u32) -> api::Amount {
         return api::Amount::from_display(minor_units);
     }
     let (scale, width) = (10u64.pow(decimals), decimals as usize);
-    api::Amount::from_display(format_args!("{}.{:0width$}", minor_units / scale, minor_units % scale))
+    api::Amount::from_display(format_args!(
+        "{}.{:0width$}",
+        minor_units / scale,
+        minor_units % scale
+    ))
 }
 
 /// Parses a reply's amount, which must have exactly `decimals` decimals.
@@ -49,13 +53,21 @@ pub fn build_request(layout: &AccountLayout, transfer: &Transfer) -> api::Transf
 }
 
 /// Converts the reply to a submission of `transfer`.
-pub fn convert_outcome(layout: &AccountLayout, transfer: &Transfer, reply: &api::Outcome<api::Uuid>) -> Result<Outcome> {
+pub fn convert_outcome(
+    layout: &AccountLayout,
+    transfer: &Transfer,
+    reply: &api::Outcome<api::Uuid>,
+) -> Result<Outcome> {
     ensure!(reply.id == transfer.id, "the reply has id {}", reply.id);
     build_outcome(layout, transfer, reply.status, reply.reason, &reply.position)
 }
 
 /// Converts the reply to a lookup of `transfer`, whose content must be what was sent.
-pub fn convert_transfer(layout: &AccountLayout, transfer: &Transfer, reply: &api::Transfer) -> Result<Outcome> {
+pub fn convert_transfer(
+    layout: &AccountLayout,
+    transfer: &Transfer,
+    reply: &api::Transfer,
+) -> Result<Outcome> {
     let sent = build_request(layout, transfer);
     ensure!(
         (reply.id, &reply.debit_account, &reply.credit_account, &reply.amount, &reply.currency)
@@ -91,7 +103,11 @@ fn build_outcome(
 }
 
 /// Converts the reply to a read of the funded `account`.
-pub fn convert_account(layout: &AccountLayout, account: Account, reply: &api::Account) -> Result<Balance> {
+pub fn convert_account(
+    layout: &AccountLayout,
+    account: Account,
+    reply: &api::Account,
+) -> Result<Balance> {
     let currency = &layout.currencies[layout.get_currency(account)];
     ensure!(
         reply.id == build_account_id(layout, account)
@@ -100,7 +116,8 @@ pub fn convert_account(layout: &AccountLayout, account: Account, reply: &api::Ac
         "the reply is {reply:?}, expected an open {} account",
         currency.code
     );
-    let parse = |amount: &api::Amount| anyhow::Ok(parse_amount(amount, currency.decimals)?.try_into()?);
+    let parse =
+        |amount: &api::Amount| anyhow::Ok(parse_amount(amount, currency.decimals)?.try_into()?);
     Ok(Balance { available: parse(&reply.available)?, held: parse(&reply.held)? })
 }
 

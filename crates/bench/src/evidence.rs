@@ -44,9 +44,15 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub fn offer_receipts(&mut self, transfers: &[Transfer], outcomes: &[Outcome], receipts: Vec<String>) {
+    pub fn offer_receipts(
+        &mut self,
+        transfers: &[Transfer],
+        outcomes: &[Outcome],
+        receipts: Vec<String>,
+    ) {
         self.submission_count += 1;
-        let is_due = self.receipts.len() < MIN_RECEIPT_SAMPLES || self.submission_count.is_multiple_of(RECEIPT_SAMPLING_INTERVAL);
+        let is_due = self.receipts.len() < MIN_RECEIPT_SAMPLES
+            || self.submission_count.is_multiple_of(RECEIPT_SAMPLING_INTERVAL);
         if is_due && self.receipt_bytes < MAX_RECEIPT_BYTES {
             self.receipt_bytes += receipts.iter().map(String::len).sum::<usize>();
             let transfers = transfers.iter().copied().zip(outcomes.iter().copied()).collect();
@@ -70,46 +76,75 @@ impl Evidence {
     }
 
     /// Verifies receipts against the trust root, and proofs against the roots of `checkpoints`.
-    pub fn verify(&self, layout: &AccountLayout, genesis: &Genesis, checkpoints: &[Checkpoint]) -> Violations {
+    pub fn verify(
+        &self,
+        layout: &AccountLayout,
+        genesis: &Genesis,
+        checkpoints: &[Checkpoint],
+    ) -> Violations {
         let mut violations = Violations::default();
         for sample in &self.receipts {
             if let Err(error) = verify_receipts(layout, genesis, sample) {
                 let id = sample.transfers[0].0.id;
-                violations.add(ViolationKind::InvalidReceipt, format_args!("request with transfer {id}: {error:#}"));
+                violations.add(
+                    ViolationKind::InvalidReceipt,
+                    format_args!("request with transfer {id}: {error:#}"),
+                );
             }
         }
         for sample in &self.proofs {
             if let Err(error) = verify_proof(layout, checkpoints, sample) {
                 let id = sample.transfer.id;
-                violations.add(ViolationKind::InvalidProof, format_args!("transfer {id}: {error:#}"));
+                violations
+                    .add(ViolationKind::InvalidProof, format_args!("transfer {id}: {error:#}"));
             }
         }
         violations
     }
 }
 
-fn verify_receipts(layout: &AccountLayout, genesis: &Genesis, sample: &ReceiptSample) -> Result<()> {
+fn verify_receipts(
+    layout: &AccountLayout,
+    genesis: &Genesis,
+    sample: &ReceiptSample,
+) -> Result<()> {
     let region_name = &layout.region_names[sample.transfers[0].0.debit.get_region()];
     let mut receipts = Vec::new();
     for text in &sample.receipts {
         let receipt = Receipt::decode(&BASE64_STANDARD.decode(text)?)?;
         receipt.verify(genesis)?;
         let region = receipt.header.region;
-        ensure!(Some(region) == genesis.find_region(region_name), "region {region} signed it, expected {region_name}");
+        ensure!(
+            Some(region) == genesis.find_region(region_name),
+            "region {region} signed it, expected {region_name}"
+        );
         receipts.push(receipt);
     }
     for (transfer, outcome) in &sample.transfers {
         let position = outcome.position;
-        let mut in_block = receipts.iter().filter(|receipt| receipt.header.height == u64::from(position.height));
-        let event = in_block.find_map(|receipt| receipt.events.get(position.index.checked_sub(receipt.first_index)? as usize));
+        let mut in_block =
+            receipts.iter().filter(|receipt| receipt.header.height == u64::from(position.height));
+        let event = in_block.find_map(|receipt| {
+            receipt.events.get(position.index.checked_sub(receipt.first_index)? as usize)
+        });
         let event = event.with_context(|| format!("no receipt covers {position:?}"))?;
         let is_match = matches_event(layout, genesis, transfer, outcome.status, event);
-        ensure!(is_match, "the receipt has {event:?}, expected {:?} with {outcome:?}", build_request(layout, transfer));
+        ensure!(
+            is_match,
+            "the receipt has {event:?}, expected {:?} with {outcome:?}",
+            build_request(layout, transfer)
+        );
     }
     Ok(())
 }
 
-fn matches_event(layout: &AccountLayout, genesis: &Genesis, transfer: &Transfer, status: Status, event: &Event) -> bool {
+fn matches_event(
+    layout: &AccountLayout,
+    genesis: &Genesis,
+    transfer: &Transfer,
+    status: Status,
+    event: &Event,
+) -> bool {
     let (Event::Request { outcome, .. }, Some(signed)) = (event, event.get_transfer()) else {
         return false;
     };
@@ -128,11 +163,21 @@ fn matches_event(layout: &AccountLayout, genesis: &Genesis, transfer: &Transfer,
         && signed.currency.code() == sent.currency.as_str()
 }
 
-fn verify_proof(layout: &AccountLayout, checkpoints: &[Checkpoint], sample: &ProofSample) -> Result<()> {
+fn verify_proof(
+    layout: &AccountLayout,
+    checkpoints: &[Checkpoint],
+    sample: &ProofSample,
+) -> Result<()> {
     let proof = &sample.proof;
     let checkpoint = checkpoints.iter().find(|checkpoint| checkpoint.number == proof.checkpoint);
-    let checkpoint = checkpoint.with_context(|| format!("checkpoint {} is unknown", proof.checkpoint))?;
-    ensure!(proof.root == checkpoint.root, "the proof has root {}, expected {}", proof.root, checkpoint.root);
+    let checkpoint =
+        checkpoint.with_context(|| format!("checkpoint {} is unknown", proof.checkpoint))?;
+    ensure!(
+        proof.root == checkpoint.root,
+        "the proof has root {}, expected {}",
+        proof.root,
+        checkpoint.root
+    );
     // AUDIT
     compare_proof(layout, sample)
 }

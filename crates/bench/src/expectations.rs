@@ -7,34 +7,51 @@ use crate::scenario::Scenario;
 const GIB: f64 = (1u64 << 30) as f64;
 
 /// Adds a message to `failures` for each limit of the phase's step that does not hold.
-pub fn check_step_expectations(scenario: &Scenario, phase: &Phase, measured: &PhaseReport, failures: &mut Vec<String>) {
+pub fn check_step_expectations(
+    scenario: &Scenario,
+    phase: &Phase,
+    measured: &PhaseReport,
+    failures: &mut Vec<String>,
+) {
     let step = &scenario.steps[phase.step_index];
     let expect = &step.expect;
     let name = step.label.clone().unwrap_or_else(|| format!("step {}", phase.step_index + 1));
     failures.extend(check_maximum(&name, "max_seconds", expect.max_seconds, measured.seconds));
     for (source, region) in scenario.regions.iter().enumerate() {
         let (subject, report) = (format!("{name} in {region}"), &measured.regions[region]);
-        if expect.alarm.contains(region) && !phase.alarms.iter().any(|alarm| alarm.region == region.as_str()) {
+        if expect.alarm.contains(region)
+            && !phase.alarms.iter().any(|alarm| alarm.region == region.as_str())
+        {
             failures.push(format!("{subject}: no alarm names the region"));
         }
         if expect.writes_refused.contains(region) {
             if report.acknowledged_count > 0 {
-                failures.push(format!("{subject}: {} writes were acknowledged, expected 0", report.acknowledged_count));
+                failures.push(format!(
+                    "{subject}: {} writes were acknowledged, expected 0",
+                    report.acknowledged_count
+                ));
             }
             continue;
         }
         for (key, limit, actual) in [
             ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
             ("max_p99_ms", expect.max_p99_ms, report.local_p99_ms),
-            ("max_cross_region_p99_ms", expect.max_cross_region_p99_ms, report.cross_region_final_p99_ms),
+            (
+                "max_cross_region_p99_ms",
+                expect.max_cross_region_p99_ms,
+                report.cross_region_final_p99_ms,
+            ),
             ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
             ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
         ] {
             failures.extend(check_maximum(&subject, key, limit, actual));
         }
         // Without an oscillation, the limits on autonomous entries apply to every link.
-        let is_counted = |other| phase.oscillating_links.is_empty() || phase.oscillating_links.contains(&(source, other));
-        let allowed = expect.min_autonomous_entries.unwrap_or(0)..=expect.max_autonomous_entries.unwrap_or(u64::MAX);
+        let is_counted = |other| {
+            phase.oscillating_links.is_empty() || phase.oscillating_links.contains(&(source, other))
+        };
+        let allowed = expect.min_autonomous_entries.unwrap_or(0)
+            ..=expect.max_autonomous_entries.unwrap_or(u64::MAX);
         for (other, other_name) in scenario.regions.iter().enumerate() {
             if let Some(entries) = report.autonomous_entries_by_link.get(other_name)
                 && is_counted(other)
@@ -50,7 +67,11 @@ pub fn check_step_expectations(scenario: &Scenario, phase: &Phase, measured: &Ph
 pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
     let expect = &scenario.expect;
     for (key, limit, actual) in [
-        ("max_replica_rss_gib", expect.max_replica_rss_gib, report.peak_replica_rss_bytes as f64 / GIB),
+        (
+            "max_replica_rss_gib",
+            expect.max_replica_rss_gib,
+            report.peak_replica_rss_bytes as f64 / GIB,
+        ),
         ("max_disk_gb", expect.max_disk_gb, report.disk_bytes as f64 / 1e9),
         ("max_restart_seconds", expect.max_restart_seconds, report.restart_seconds),
         (
@@ -62,14 +83,23 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
         report.failed_expectations.extend(check_maximum("run", key, limit, actual));
     }
     for alarm in &report.alarms {
-        if !scenario.steps.iter().flat_map(|step| &step.expect.alarm).any(|region| alarm.region == region.as_str()) {
-            report.failed_expectations.push(format!("run: unexpected alarm {:?} about {}", alarm.kind, alarm.region));
+        if !scenario
+            .steps
+            .iter()
+            .flat_map(|step| &step.expect.alarm)
+            .any(|region| alarm.region == region.as_str())
+        {
+            report
+                .failed_expectations
+                .push(format!("run: unexpected alarm {:?} about {}", alarm.kind, alarm.region));
         }
     }
 }
 
 fn check_maximum(subject: &str, key: &str, limit: Option<f64>, actual: f64) -> Option<String> {
-    limit.filter(|&limit| actual > limit).map(|limit| format!("{subject}: {actual:.2} exceeds {key} = {limit}"))
+    limit
+        .filter(|&limit| actual > limit)
+        .map(|limit| format!("{subject}: {actual:.2} exceeds {key} = {limit}"))
 }
 
 #[cfg(test)]
@@ -80,7 +110,9 @@ mod tests {
     use crate::report::RegionReport;
 
     fn list_failures(expect: &str) -> Vec<String> {
-        let (scenario, _) = build_scenario(&format!("[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}"));
+        let (scenario, _) = build_scenario(&format!(
+            "[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}"
+        ));
         let sample = Sample { time: 0, heights: Vec::new(), links: Vec::new() };
         let phase = Phase {
             step_index: 0,
@@ -97,7 +129,10 @@ mod tests {
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
             ..RegionReport::default()
         };
-        let regions = [("sg".into(), build_region("fra", 5.0, 100, 1)), ("fra".into(), build_region("sg", 10_000.0, 0, 3))];
+        let regions = [
+            ("sg".into(), build_region("fra", 5.0, 100, 1)),
+            ("fra".into(), build_region("sg", 10_000.0, 0, 3)),
+        ];
         let measured = PhaseReport { start_seconds: 0.0, seconds: 2.0, regions: regions.into() };
         let mut failures = Vec::new();
         check_step_expectations(&scenario, &phase, &measured, &mut failures);
@@ -106,7 +141,10 @@ mod tests {
 
     #[test]
     fn limits_apply_to_each_region() {
-        assert_eq!(list_failures("max_p99_ms = 6"), ["step 1 in fra: 10000.00 exceeds max_p99_ms = 6"]);
+        assert_eq!(
+            list_failures("max_p99_ms = 6"),
+            ["step 1 in fra: 10000.00 exceeds max_p99_ms = 6"]
+        );
         assert_eq!(list_failures("max_seconds = 1"), ["step 1: 2.00 exceeds max_seconds = 1"]);
         assert_eq!(list_failures("alarm = [\"sg\"]"), ["step 1 in sg: no alarm names the region"]);
         assert_eq!(
@@ -118,6 +156,9 @@ mod tests {
     #[test]
     fn a_refusing_region_must_acknowledge_nothing_and_has_no_latency_limit() {
         assert!(list_failures("max_p99_ms = 6, writes_refused = [\"fra\"]").is_empty());
-        assert_eq!(list_failures("writes_refused = [\"sg\"]"), ["step 1 in sg: 100 writes were acknowledged, expected 0"]);
+        assert_eq!(
+            list_failures("writes_refused = [\"sg\"]"),
+            ["step 1 in sg: 100 writes were acknowledged, expected 0"]
+        );
     }
 }

@@ -46,29 +46,57 @@ pub struct Measurements<'a> {
 }
 
 impl<'a> Measurements<'a> {
-    pub fn compute(context: &Context, recordings: &[Recording], phases: &'a [Phase], samples: &[Sample]) -> Self {
+    pub fn compute(
+        context: &Context,
+        recordings: &[Recording],
+        phases: &'a [Phase],
+        samples: &[Sample],
+    ) -> Self {
         let (Some(first), Some(last)) = (phases.first(), phases.last()) else {
             return Self { phases: Vec::new(), timeline: BTreeMap::new() };
         };
         let interval = first.first_sample.time..last.last_sample.time;
         let get_step = |phase: &Phase| &context.scenario.steps[phase.step_index];
-        let is_measured = |phase: &&Phase| get_step(phase).label.is_some() || get_step(phase).expect != StepExpectations::default();
-        let baseline = phases.iter().find(|phase| get_step(phase).label.as_deref() == Some("baseline"));
+        let is_measured = |phase: &&Phase| {
+            get_step(phase).label.is_some() || get_step(phase).expect != StepExpectations::default()
+        };
+        let baseline =
+            phases.iter().find(|phase| get_step(phase).label.as_deref() == Some("baseline"));
         let phases: Vec<_> = phases.iter().filter(is_measured).collect();
         let regions = map_regions(recordings.len(), |region| {
-            let meter = RegionMeter { layout: &context.layout, region, recording: &recordings[region], samples };
-            let baseline_ms = baseline.map_or(0.0, |phase| meter.measure_phase(phase, 0.0).local_p99_ms);
-            let reports: Vec<_> = phases.iter().map(|phase| meter.measure_phase(phase, baseline_ms)).collect();
+            let meter = RegionMeter {
+                layout: &context.layout,
+                region,
+                recording: &recordings[region],
+                samples,
+            };
+            let baseline_ms =
+                baseline.map_or(0.0, |phase| meter.measure_phase(phase, 0.0).local_p99_ms);
+            let reports: Vec<_> =
+                phases.iter().map(|phase| meter.measure_phase(phase, baseline_ms)).collect();
             (reports, meter.compute_timeline(&interval))
         });
         let names = context.scenario.regions.iter().cloned();
         let build_report = |(index, &phase): (usize, &&'a Phase)| {
             let Range { start, end } = phase.get_interval();
-            let regions = names.clone().zip(regions.iter().map(|(reports, _)| reports[index].clone())).collect();
-            (phase, PhaseReport { start_seconds: to_seconds(start - interval.start), seconds: to_seconds(end - start), regions })
+            let regions = names
+                .clone()
+                .zip(regions.iter().map(|(reports, _)| reports[index].clone()))
+                .collect();
+            (
+                phase,
+                PhaseReport {
+                    start_seconds: to_seconds(start - interval.start),
+                    seconds: to_seconds(end - start),
+                    regions,
+                },
+            )
         };
         let phases = phases.iter().enumerate().map(build_report).collect();
-        Self { phases, timeline: names.zip(regions.into_iter().map(|(_, timeline)| timeline)).collect() }
+        Self {
+            phases,
+            timeline: names.zip(regions.into_iter().map(|(_, timeline)| timeline)).collect(),
+        }
     }
 }
 
@@ -109,18 +137,25 @@ impl RegionMeter<'_> {
         self.measure_finality(&phase.get_interval(), &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
-        let gap = find_longest_gap(&self.recording.history, phase.gap_origin..phase.last_sample.time);
+        let gap =
+            find_longest_gap(&self.recording.history, phase.gap_origin..phase.last_sample.time);
         RegionReport { max_commit_gap_ms: gap as f64 / 1000.0, ..report }
     }
 
-    fn iter_local_transfers(&self, interval: &Range<Timestamp>) -> impl Iterator<Item = &TransferRecord> {
+    fn iter_local_transfers(
+        &self,
+        interval: &Range<Timestamp>,
+    ) -> impl Iterator<Item = &TransferRecord> {
         let records = self.recording.history.live_transfers.iter();
-        records.filter(|record| interval.contains(&record.scheduled_at) && !record.transfer.is_cross_region())
+        records.filter(|record| {
+            interval.contains(&record.scheduled_at) && !record.transfer.is_cross_region()
+        })
     }
 
     fn group_by_second(&self, interval: &Range<Timestamp>) -> Vec<Latencies> {
         // The last group also takes the fraction of a second that remains.
-        let mut seconds = vec![Latencies::new(); ((interval.end - interval.start) / SECOND).max(1) as usize];
+        let mut seconds =
+            vec![Latencies::new(); ((interval.end - interval.start) / SECOND).max(1) as usize];
         let last_index = seconds.len() - 1;
         for record in self.iter_local_transfers(interval) {
             let index = ((record.scheduled_at - interval.start) / SECOND) as usize;
@@ -129,7 +164,12 @@ impl RegionMeter<'_> {
         seconds
     }
 
-    fn measure_local_latency(&self, interval: &Range<Timestamp>, baseline_p99_ms: f64, report: &mut RegionReport) {
+    fn measure_local_latency(
+        &self,
+        interval: &Range<Timestamp>,
+        baseline_p99_ms: f64,
+        report: &mut RegionReport,
+    ) {
         let seconds = self.group_by_second(interval);
         let all = Latencies::sum(&seconds);
         report.local_p50_ms = all.get_quantile_ms(0.5);
@@ -137,14 +177,17 @@ impl RegionMeter<'_> {
         report.local_p999_ms = all.get_quantile_ms(0.999);
         if baseline_p99_ms > 0.0 {
             let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()));
-            let worst_ms = windows.map(|window| Latencies::sum(window).get_quantile_ms(0.99)).fold(0.0, f64::max);
+            let worst_ms = windows
+                .map(|window| Latencies::sum(window).get_quantile_ms(0.99))
+                .fold(0.0, f64::max);
             report.local_p99_ratio = report.local_p99_ms / baseline_p99_ms;
             report.worst_5s_p99_ratio = worst_ms / baseline_p99_ms;
         }
         let mut hot = Latencies::new();
         for record in self.iter_local_transfers(interval) {
             let accounts = [record.transfer.debit, record.transfer.credit];
-            if accounts.into_iter().any(|account| self.layout.get_kind(account) == AccountKind::Hot) {
+            if accounts.into_iter().any(|account| self.layout.get_kind(account) == AccountKind::Hot)
+            {
                 hot.record(get_latency(record));
             }
         }
@@ -154,7 +197,9 @@ impl RegionMeter<'_> {
     fn measure_finality(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {
         let mut latencies = Latencies::new();
         let samples = self.recording.finality_samples.iter();
-        samples.filter(|sample| interval.contains(&sample.scheduled_at)).for_each(|sample| latencies.record(sample.microseconds));
+        samples
+            .filter(|sample| interval.contains(&sample.scheduled_at))
+            .for_each(|sample| latencies.record(sample.microseconds));
         report.cross_region_final_p50_ms = latencies.get_quantile_ms(0.5);
         report.cross_region_final_p99_ms = latencies.get_quantile_ms(0.99);
     }
@@ -163,23 +208,35 @@ impl RegionMeter<'_> {
         let mut completed_count = 0;
         for record in self.recording.history.iter_transfers() {
             let has_arrived = interval.contains(&record.scheduled_at);
-            let is_completed = record.acknowledged.is_some() && interval.contains(&record.completed_at);
+            let is_completed =
+                record.acknowledged.is_some() && interval.contains(&record.completed_at);
             completed_count += u64::from(is_completed);
             report.acknowledged_count += u64::from(has_arrived && is_completed);
             report.error_count += u64::from(has_arrived && record.acknowledged.is_none());
         }
-        report.transfers_per_second = completed_count as f64 / to_seconds((interval.end - interval.start).max(1));
+        report.transfers_per_second =
+            completed_count as f64 / to_seconds((interval.end - interval.start).max(1));
     }
 
     fn measure_links(&self, phase: &Phase, report: &mut RegionReport) {
-        let (first, last) = (&phase.first_sample.links[self.region], &phase.last_sample.links[self.region]);
-        for (other, name) in self.layout.region_names.iter().enumerate().filter(|&(other, _)| other != self.region) {
-            let entries = last[other].autonomous_entries.saturating_sub(first[other].autonomous_entries);
+        let (first, last) =
+            (&phase.first_sample.links[self.region], &phase.last_sample.links[self.region]);
+        for (other, name) in
+            self.layout.region_names.iter().enumerate().filter(|&(other, _)| other != self.region)
+        {
+            let entries =
+                last[other].autonomous_entries.saturating_sub(first[other].autonomous_entries);
             report.autonomous_entries = report.autonomous_entries.max(entries);
             report.autonomous_entries_by_link.insert(name.clone(), entries);
         }
-        for sample in self.samples.iter().filter(|sample| phase.get_interval().contains(&sample.time)) {
-            let age_ms = sample.links[self.region].iter().map(|link| link.oldest_held_age_ms).max().unwrap_or(0);
+        for sample in
+            self.samples.iter().filter(|sample| phase.get_interval().contains(&sample.time))
+        {
+            let age_ms = sample.links[self.region]
+                .iter()
+                .map(|link| link.oldest_held_age_ms)
+                .max()
+                .unwrap_or(0);
             let age = (age_ms * 1000).min(sample.time.saturating_sub(phase.last_heal_at));
             report.max_held_age_seconds = report.max_held_age_seconds.max(to_seconds(age));
         }
@@ -187,8 +244,11 @@ impl RegionMeter<'_> {
 
     fn compute_timeline(&self, interval: &Range<Timestamp>) -> Vec<TimelinePoint> {
         let build_point = |(seconds, latencies): (u64, Latencies)| {
-            let index = self.samples.partition_point(|sample| sample.time < interval.start + seconds * SECOND);
-            let links = self.samples.get(index).into_iter().flat_map(|sample| &sample.links[self.region]);
+            let index = self
+                .samples
+                .partition_point(|sample| sample.time < interval.start + seconds * SECOND);
+            let links =
+                self.samples.get(index).into_iter().flat_map(|sample| &sample.links[self.region]);
             let buffered_count = links.map(LinkCounters::count_buffered).sum();
             TimelinePoint { seconds, buffered_count, local_p99_ms: latencies.get_quantile_ms(0.99) }
         };
@@ -199,14 +259,20 @@ impl RegionMeter<'_> {
 /// A quick refusal must not look better than a slow answer, so it counts as a timeout.
 fn get_latency(record: &TransferRecord) -> u64 {
     let latency = record.completed_at - record.scheduled_at;
-    if record.acknowledged.is_some() { latency } else { latency.max(LIVE_TIMEOUT.as_micros() as u64) }
+    if record.acknowledged.is_some() {
+        latency
+    } else {
+        latency.max(LIVE_TIMEOUT.as_micros() as u64)
+    }
 }
 
 /// Returns the longest part of `interval` without an acknowledgement.
 fn find_longest_gap(history: &RegionHistory, interval: Range<Timestamp>) -> u64 {
     let acknowledged = history.iter_transfers().filter(|record| record.acknowledged.is_some());
     let mut times = vec![interval.start, interval.end];
-    for time in acknowledged.map(|record| record.completed_at).filter(|time| interval.contains(time)) {
+    for time in
+        acknowledged.map(|record| record.completed_at).filter(|time| interval.contains(time))
+    {
         // The transfers of a batch share one time.
         if times.last() != Some(&time) {
             times.push(time);
@@ -226,15 +292,31 @@ mod tests {
     /// Measures 10 s of 1,000 local transfers per second. Each takes 2 ms unless `change` says so.
     fn measure_transfers(change: impl Fn(&mut TransferRecord)) -> RegionReport {
         let (_, layout) = build_scenario("");
-        let transfer = Transfer { id: uuid::Uuid::nil(), debit: Account::new(0, 0), credit: Account::new(0, 1), amount: 1 };
-        let acknowledged = Some(Outcome { position: Position { height: 1, index: 0 }, status: Status::Settled });
+        let transfer = Transfer {
+            id: uuid::Uuid::nil(),
+            debit: Account::new(0, 0),
+            credit: Account::new(0, 1),
+            amount: 1,
+        };
+        let acknowledged =
+            Some(Outcome { position: Position { height: 1, index: 0 }, status: Status::Settled });
         let mut recording = Recording::default();
         for scheduled_at in (0..10 * SECOND).step_by(1000) {
-            let mut record = TransferRecord { transfer, scheduled_at, completed_at: scheduled_at + 2000, acknowledged, final_outcome: None };
+            let mut record = TransferRecord {
+                transfer,
+                scheduled_at,
+                completed_at: scheduled_at + 2000,
+                acknowledged,
+                final_outcome: None,
+            };
             change(&mut record);
             recording.history.live_transfers.push(record);
         }
-        let build_sample = |time| Sample { time, heights: vec![0; 2], links: vec![vec![LinkCounters::default(); 2]; 2] };
+        let build_sample = |time| Sample {
+            time,
+            heights: vec![0; 2],
+            links: vec![vec![LinkCounters::default(); 2]; 2],
+        };
         let phase = Phase {
             step_index: 0,
             first_sample: build_sample(0),
@@ -244,7 +326,8 @@ mod tests {
             oscillating_links: BTreeSet::new(),
             alarms: Vec::new(),
         };
-        RegionMeter { layout: &layout, region: 0, recording: &recording, samples: &[] }.measure_phase(&phase, 2.0)
+        RegionMeter { layout: &layout, region: 0, recording: &recording, samples: &[] }
+            .measure_phase(&phase, 2.0)
     }
 
     #[test]

@@ -123,7 +123,10 @@ impl Monitor {
     }
 
     pub fn list_alarms(&self) -> Vec<api::Alarm> {
-        let build_alarm = |(region, kind): &(String, String)| api::Alarm { region: region.as_str().into(), kind: kind.clone() };
+        let build_alarm = |(region, kind): &(String, String)| api::Alarm {
+            region: region.as_str().into(),
+            kind: kind.clone(),
+        };
         self.state.lock().alarms.iter().map(build_alarm).collect()
     }
 
@@ -134,13 +137,16 @@ impl Monitor {
 
 impl State {
     fn update_latest(&mut self, context: &Context, region: usize, status: &api::Status) {
-        self.alarms.extend(status.alarms.iter().map(|alarm| (alarm.region.to_string(), alarm.kind.clone())));
+        self.alarms.extend(
+            status.alarms.iter().map(|alarm| (alarm.region.to_string(), alarm.kind.clone())),
+        );
         let is_leader = status.role == api::ReplicaRole::Leader;
         if status.height + u64::from(is_leader) <= self.latest.heights[region] {
             return;
         }
         self.latest.heights[region] = status.height;
-        for (counters, name) in self.latest.links[region].iter_mut().zip(&context.scenario.regions) {
+        for (counters, name) in self.latest.links[region].iter_mut().zip(&context.scenario.regions)
+        {
             if let Some(link) = status.links.get(name.as_str()) {
                 *counters = LinkCounters {
                     sent_count: link.sent_count,
@@ -154,15 +160,23 @@ impl State {
     }
 }
 
-async fn poll_replica(context: Arc<Context>, state: Arc<Mutex<State>>, client: Client, region: usize, replica: usize) {
+async fn poll_replica(
+    context: Arc<Context>,
+    state: Arc<Mutex<State>>,
+    client: Client,
+    region: usize,
+    replica: usize,
+) {
     loop {
         let status = client.get_status(context.get_region_name(region)).await.ok();
-        let is_leader = status.as_ref().is_some_and(|status| status.role == api::ReplicaRole::Leader);
+        let is_leader =
+            status.as_ref().is_some_and(|status| status.role == api::ReplicaRole::Leader);
         if let Some(status) = &status {
             state.lock().update_latest(&context, region, status);
         }
         state.lock().statuses[region][replica] = status;
-        tokio::time::sleep(if is_leader { LEADER_POLL_INTERVAL } else { FOLLOWER_POLL_INTERVAL }).await;
+        tokio::time::sleep(if is_leader { LEADER_POLL_INTERVAL } else { FOLLOWER_POLL_INTERVAL })
+            .await;
     }
 }
 

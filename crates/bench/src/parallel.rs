@@ -12,9 +12,12 @@ pub fn count_cores() -> usize {
 pub fn map_regions<T: Send>(region_count: usize, function: impl Fn(usize) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
         let function = &function;
-        let threads: Vec<_> = (0..region_count).map(|region| scope.spawn(move || function(region))).collect();
+        let threads: Vec<_> =
+            (0..region_count).map(|region| scope.spawn(move || function(region))).collect();
         let results = threads.into_iter().map(|thread| thread.join());
-        results.map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        results
+            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     })
 }
 

@@ -54,11 +54,14 @@ pub struct RunOptions {
 pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Report> {
     scenario.validate()?;
     let (region_names, replica_count) = (scenario.regions.join(", "), scenario.replica_count);
-    let stage = options.progress.start_stage(&format!("Starting {replica_count} replica processes in each of {region_names}"));
+    let stage = options.progress.start_stage(&format!(
+        "Starting {replica_count} replica processes in each of {region_names}"
+    ));
     let deployment = Deployment::open(&options.location, &options.binary, &scenario).await?;
     drop(stage);
     let genesis = zledger_config::load_trust_root(&deployment.cluster_file.trust_root)?;
-    let context = Arc::new(Context::new(scenario, deployment.cluster_file.clone(), deployment.is_new)?);
+    let context =
+        Arc::new(Context::new(scenario, deployment.cluster_file.clone(), deployment.is_new)?);
 
     let mut runner = Runner::new(&context, deployment.controller.clone(), options.progress)?;
     let result = tokio::select! {
@@ -78,7 +81,9 @@ async fn watch_for_exits(controller: Option<&Controller>) -> Result<Infallible> 
     let earlier_exits: Vec<_> = controller.get_status().await?.list_exits().cloned().collect();
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
-        if let Some(exit) = controller.get_status().await?.list_exits().find(|exit| !earlier_exits.contains(exit)) {
+        if let Some(exit) =
+            controller.get_status().await?.list_exits().find(|exit| !earlier_exits.contains(exit))
+        {
             bail!("{exit}");
         }
     }
@@ -100,14 +105,20 @@ struct Runner {
 }
 
 impl Runner {
-    fn new(context: &Arc<Context>, controller: Option<Controller>, progress: Progress) -> Result<Self> {
+    fn new(
+        context: &Arc<Context>,
+        controller: Option<Controller>,
+        progress: Progress,
+    ) -> Result<Self> {
         let regions = 0..context.layout.get_region_count();
         Ok(Self {
             context: context.clone(),
             progress,
             controller,
             auditor: context.create_client("auditor", Traffic::Bulk)?,
-            sessions: regions.map(|region| Session::new(context, region, Traffic::Bulk)).collect::<Result<_>>()?,
+            sessions: regions
+                .map(|region| Session::new(context, region, Traffic::Bulk))
+                .collect::<Result<_>>()?,
             monitor: Monitor::start(context)?,
             load: None,
             links: Links::new(&context.scenario),
@@ -134,7 +145,9 @@ impl Runner {
 
     /// Notes what earlier clients of the ledger left, which the checks subtract.
     async fn read_initial_state(&mut self) -> Result<()> {
-        let stage = self.progress.start_stage("Waiting for earlier transfers of this ledger to become final");
+        let stage = self
+            .progress
+            .start_stage("Waiting for earlier transfers of this ledger to become final");
         self.wait_until_healthy().await?;
         self.wait_until_drained(&stage).await?;
         match self.wait_for_new_checkpoint().await? {
@@ -150,10 +163,15 @@ impl Runner {
     }
 
     async fn set_up(&mut self) -> Result<()> {
-        let account_count = u64::from(self.context.scenario.account_count) * self.sessions.len() as u64;
-        let stage = self.progress.start_stage(&format!("Opening and funding {} accounts", HumanCount(account_count)));
+        let account_count =
+            u64::from(self.context.scenario.account_count) * self.sessions.len() as u64;
+        let stage = self
+            .progress
+            .start_stage(&format!("Opening and funding {} accounts", HumanCount(account_count)));
         stage.set_length(account_count);
-        let heights = try_join_all(self.sessions.iter().map(|session| create_accounts(session, &stage))).await?;
+        let heights =
+            try_join_all(self.sessions.iter().map(|session| create_accounts(session, &stage)))
+                .await?;
         drop(stage);
         let stage = self.progress.start_stage("Waiting for snapshots and mirrors to catch up");
         self.wait_until_idle(&heights, &stage).await

@@ -16,7 +16,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::load::{DestinationWeights, Load, Money, Rate};
-pub use self::step::{Action, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations, Target};
+pub use self::step::{
+    Action, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations, Target,
+};
 
 /// Largest `account_count`; account indexes are recorded in 29 bits.
 const MAX_ACCOUNT_COUNT: u32 = 500_000_000;
@@ -123,7 +125,8 @@ impl Link {
 impl Scenario {
     /// Reads and validates a scenario file.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read scenario {}", path.display()))?;
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read scenario {}", path.display()))?;
         Self::parse(&text).with_context(|| format!("invalid scenario {}", path.display()))
     }
 
@@ -195,9 +198,15 @@ impl Scenario {
         for code in &self.currencies {
             get_currency_decimals(code)?;
         }
-        ensure_range("account_count", self.account_count, 2 * self.currencies.len() as u32, MAX_ACCOUNT_COUNT)?;
+        ensure_range(
+            "account_count",
+            self.account_count,
+            2 * self.currencies.len() as u32,
+            MAX_ACCOUNT_COUNT,
+        )?;
         for (index, link) in self.links.iter().enumerate() {
-            self.validate_link(link, &self.links[..index]).with_context(|| format!("link {:?}", link.between))?;
+            self.validate_link(link, &self.links[..index])
+                .with_context(|| format!("link {:?}", link.between))?;
         }
         self.load.validate(self).context("[load]")?;
         ensure_distinct("label", self.steps.iter().filter_map(|step| step.label.as_ref()))?;
@@ -209,7 +218,10 @@ impl Scenario {
 
     fn validate_link(&self, link: &Link, earlier_links: &[Link]) -> Result<()> {
         self.find_pair(&link.between)?;
-        ensure!(!earlier_links.iter().any(|earlier| earlier.connects(&link.between)), "the link is listed twice");
+        ensure!(
+            !earlier_links.iter().any(|earlier| earlier.connects(&link.between)),
+            "the link is listed twice"
+        );
         link.validate()
     }
 }
@@ -217,7 +229,9 @@ impl Scenario {
 /// Returns the ISO 4217 number of decimals of the currency `code`.
 pub(crate) fn get_currency_decimals(code: &str) -> Result<u32> {
     let decimals = iso_currency::Currency::from_code(code).and_then(|currency| currency.exponent());
-    decimals.map(u32::from).with_context(|| format!("currency {code:?} is not an ISO 4217 code with a minor unit"))
+    decimals
+        .map(u32::from)
+        .with_context(|| format!("currency {code:?} is not an ISO 4217 code with a minor unit"))
 }
 
 fn overlay_keys<T: Serialize + DeserializeOwned>(current: &T, changes: &toml::Table) -> Result<T> {
@@ -226,8 +240,16 @@ fn overlay_keys<T: Serialize + DeserializeOwned>(current: &T, changes: &toml::Ta
     Ok(table.try_into()?)
 }
 
-fn ensure_range<T: PartialOrd + std::fmt::Display>(name: &str, value: T, minimum: T, maximum: T) -> Result<()> {
-    ensure!(minimum <= value && value <= maximum, "{name} is {value}, expected {minimum} to {maximum}");
+fn ensure_range<T: PartialOrd + std::fmt::Display>(
+    name: &str,
+    value: T,
+    minimum: T,
+    maximum: T,
+) -> Result<()> {
+    ensure!(
+        minimum <= value && value <= maximum,
+        "{name} is {value}, expected {minimum} to {maximum}"
+    );
     Ok(())
 }
 

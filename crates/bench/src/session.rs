@@ -13,9 +13,14 @@ use zledger_client::{Client, Error, Method, api};
 use crate::accounts::Account;
 use crate::check::{ViolationKind, Violations};
 use crate::context::{Context, Traffic};
-use crate::documents::{build_account_id, build_request, convert_account, convert_outcome, convert_transfer};
+use crate::documents::{
+    build_account_id, build_request, convert_account, convert_outcome, convert_transfer,
+};
 use crate::evidence::{Evidence, ProofSample};
-use crate::history::{AccountRead, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer, TransferRecord};
+use crate::history::{
+    AccountRead, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer,
+    TransferRecord,
+};
 use crate::report::RequestErrors;
 
 /// The time from a cross-region transfer's scheduled arrival until a poll showed it final.
@@ -87,7 +92,11 @@ impl Session {
     }
 
     /// Submits new transfers of one bank in one request, and returns their outcomes.
-    pub async fn submit_transfers(&self, transfers: &[Transfer], scheduled_at: Timestamp) -> Result<Vec<Outcome>> {
+    pub async fn submit_transfers(
+        &self,
+        transfers: &[Transfer],
+        scheduled_at: Timestamp,
+    ) -> Result<Vec<Outcome>> {
         let (completed_at, result) = self.send_transfers(transfers).await;
         let history = &mut self.recording.lock().history;
         let records = match self.traffic {
@@ -96,7 +105,13 @@ impl Session {
         };
         for (index, &transfer) in transfers.iter().enumerate() {
             let acknowledged = result.as_ref().ok().map(|outcomes| outcomes[index]);
-            records.push(TransferRecord { transfer, scheduled_at, completed_at, acknowledged, final_outcome: None });
+            records.push(TransferRecord {
+                transfer,
+                scheduled_at,
+                completed_at,
+                acknowledged,
+                final_outcome: None,
+            });
         }
         result
     }
@@ -105,7 +120,12 @@ impl Session {
     pub async fn resend_transfers(&self, transfers: &[Transfer]) -> Result<()> {
         let invoked_at = self.context.clock.read_time();
         let (completed_at, result) = self.send_transfers(transfers).await;
-        self.record_observations(transfers, invoked_at, completed_at, result?.into_iter().map(Some));
+        self.record_observations(
+            transfers,
+            invoked_at,
+            completed_at,
+            result?.into_iter().map(Some),
+        );
         Ok(())
     }
 
@@ -115,7 +135,12 @@ impl Session {
         let client = self.get_owner(transfers[0].debit);
         let replies = client.lookup_transfers(self.get_region_name(), &ids, None).await;
         let replies = replies.map_err(|error| self.record_error("transfer_lookup", error))?;
-        ensure!(replies.len() == ids.len(), "a lookup of {} ids has {} results", ids.len(), replies.len());
+        ensure!(
+            replies.len() == ids.len(),
+            "a lookup of {} ids has {} results",
+            ids.len(),
+            replies.len()
+        );
         let convert = |(transfer, reply): (&Transfer, Option<api::Transfer>)| {
             let outcome = convert_transfer(&self.context.layout, transfer, &reply?);
             outcome.map_err(|error| self.record_invalid_reply(transfer.id, error)).ok()
@@ -139,18 +164,25 @@ impl Session {
     /// Reads the current status of `transfer`.
     pub async fn read_status(&self, transfer: Transfer) -> Result<()> {
         let invoked_at = self.context.clock.read_time();
-        let reply = self.get_owner(transfer.debit).get_transfer(self.get_region_name(), transfer.id, None).await;
+        let reply = self
+            .get_owner(transfer.debit)
+            .get_transfer(self.get_region_name(), transfer.id, None)
+            .await;
         let completed_at = self.context.clock.read_time();
         let reply = self.allow_not_found("status_read", reply)?;
         let outcome = reply.map(|reply| convert_transfer(&self.context.layout, &transfer, &reply));
-        let outcome = outcome.transpose().map_err(|error| self.record_invalid_reply(transfer.id, error))?;
+        let outcome =
+            outcome.transpose().map_err(|error| self.record_invalid_reply(transfer.id, error))?;
         self.record_observations(&[transfer], invoked_at, completed_at, [outcome].into_iter());
         Ok(())
     }
 
     /// Fetches the proof of `transfer`, which does not exist until a checkpoint covers it.
     pub async fn read_proof(&self, transfer: Transfer) -> Result<Option<api::Proof>> {
-        let reply = self.get_owner(transfer.debit).get_proof(self.get_region_name(), transfer.id, None, None).await;
+        let reply = self
+            .get_owner(transfer.debit)
+            .get_proof(self.get_region_name(), transfer.id, None, None)
+            .await;
         self.allow_not_found("proof_read", reply)
     }
 
@@ -172,7 +204,12 @@ impl Session {
 
     /// Reads an account of another region. With `carries_checkpoint`, it acts as a client that
     /// comes from whichever region has served the highest checkpoint.
-    pub async fn read_remote_account(&self, replica: usize, account: Account, carries_checkpoint: bool) -> Result<()> {
+    pub async fn read_remote_account(
+        &self,
+        replica: usize,
+        account: Account,
+        carries_checkpoint: bool,
+    ) -> Result<()> {
         let highest = &self.context.highest_checkpoint;
         let (kind, min_checkpoint) = match carries_checkpoint {
             true => ("remote_read_with_min_checkpoint", highest.load(Relaxed)),
@@ -180,7 +217,11 @@ impl Session {
         };
         let (read, checkpoint) = self.read_account(kind, replica, account, min_checkpoint).await?;
         highest.fetch_max(checkpoint, Relaxed);
-        self.recording.lock().history.remote_reads.push(RemoteRead { read, min_checkpoint, checkpoint });
+        self.recording.lock().history.remote_reads.push(RemoteRead {
+            read,
+            min_checkpoint,
+            checkpoint,
+        });
         Ok(())
     }
 
@@ -198,8 +239,15 @@ impl Session {
             number => format!("/v1/accounts/{id}?min_checkpoint={number}"),
         };
         let invoked_at = self.context.clock.read_time();
-        let body = self.replicas[replica].send_raw_request(self.get_region_name(), Method::GET, &path, "").await;
-        let read = AccountRead { account, invoked_at, completed_at: self.context.clock.read_time(), balance: None };
+        let body = self.replicas[replica]
+            .send_raw_request(self.get_region_name(), Method::GET, &path, "")
+            .await;
+        let read = AccountRead {
+            account,
+            invoked_at,
+            completed_at: self.context.clock.read_time(),
+            balance: None,
+        };
         let Some(body) = self.allow_not_found(kind, body)? else {
             return Ok((read, 0));
         };
@@ -215,12 +263,15 @@ impl Session {
     async fn send_transfers(&self, transfers: &[Transfer]) -> (Timestamp, Result<Vec<Outcome>>) {
         let (layout, client) = (&self.context.layout, self.get_owner(transfers[0].debit));
         let reply = if let [transfer] = transfers {
-            client.send_transfer(&build_request(layout, transfer)).await.map(|mut outcome| api::BatchReply {
-                receipts: Vec::from_iter(outcome.receipt.take()),
-                results: vec![api::BatchResult::Recorded(outcome)],
+            client.send_transfer(&build_request(layout, transfer)).await.map(|mut outcome| {
+                api::BatchReply {
+                    receipts: Vec::from_iter(outcome.receipt.take()),
+                    results: vec![api::BatchResult::Recorded(outcome)],
+                }
             })
         } else {
-            let requests: Vec<_> = transfers.iter().map(|transfer| build_request(layout, transfer)).collect();
+            let requests: Vec<_> =
+                transfers.iter().map(|transfer| build_request(layout, transfer)).collect();
             client.send_transfers(&requests, api::ReceiptMode::Shared).await
         };
         let completed_at = self.context.clock.read_time();
@@ -232,7 +283,11 @@ impl Session {
         (completed_at, result.map_err(|error| self.record_invalid_reply(transfers[0].id, error)))
     }
 
-    fn convert_reply(&self, transfers: &[Transfer], reply: api::BatchReply<api::Uuid>) -> Result<Vec<Outcome>> {
+    fn convert_reply(
+        &self,
+        transfers: &[Transfer],
+        reply: api::BatchReply<api::Uuid>,
+    ) -> Result<Vec<Outcome>> {
         let (item_count, result_count) = (transfers.len(), reply.results.len());
         ensure!(item_count == result_count, "{item_count} items have {result_count} results");
         ensure!(!reply.receipts.is_empty(), "the acknowledgement has no receipt");
@@ -259,7 +314,11 @@ impl Session {
         error.into()
     }
 
-    pub fn record_invalid_reply(&self, subject: impl std::fmt::Display, error: anyhow::Error) -> anyhow::Error {
+    pub fn record_invalid_reply(
+        &self,
+        subject: impl std::fmt::Display,
+        error: anyhow::Error,
+    ) -> anyhow::Error {
         let description = format_args!("reply about {subject}: {error:#}");
         self.recording.lock().violations.add(ViolationKind::InvalidReply, description);
         error

@@ -17,11 +17,14 @@ pub(crate) fn format_table<const N: usize>(
     rows: impl Iterator<Item = [String; N]>,
 ) -> String {
     let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
-    let widths: [usize; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     let format_row = |row: &[String; N]| {
-        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| match column < text_column_count {
-            true => format!("  {cell:<width$}"),
-            false => format!("  {cell:>width$}"),
+        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
+            match column < text_column_count {
+                true => format!("  {cell:<width$}"),
+                false => format!("  {cell:>width$}"),
+            }
         });
         cells.collect::<String>()
     };
@@ -62,8 +65,24 @@ fn format_phases(report: &Report) -> String {
             ]
         })
     });
-    let header = ["phase", "region", "s", "transfers/s", "p50", "p99", "p99.9", "ratio", "worst 5s", "final p99", "gap", "errors"];
-    format!("Phases (local latency, cross-region finality and commit gap in ms)\n{}", format_table(header, 2, rows))
+    let header = [
+        "phase",
+        "region",
+        "s",
+        "transfers/s",
+        "p50",
+        "p99",
+        "p99.9",
+        "ratio",
+        "worst 5s",
+        "final p99",
+        "gap",
+        "errors",
+    ];
+    format!(
+        "Phases (local latency, cross-region finality and commit gap in ms)\n{}",
+        format_table(header, 2, rows)
+    )
 }
 
 fn format_figures(report: &Report) -> String {
@@ -76,14 +95,19 @@ fn format_figures(report: &Report) -> String {
         ));
     }
     if report.disk_bytes > 0 {
-        let (memory, disk) = (BinaryBytes(report.peak_replica_rss_bytes), DecimalBytes(report.disk_bytes));
+        let (memory, disk) =
+            (BinaryBytes(report.peak_replica_rss_bytes), DecimalBytes(report.disk_bytes));
         lines.push(format!("Resources: {memory} peak memory per replica, {disk} of disk in all"));
     }
     if report.restart_seconds > 0.0 {
         lines.push(format!("Longest restart: {:.2} s", report.restart_seconds));
     }
     for (kind, errors) in &report.request_errors {
-        lines.push(format!("Unanswered {kind} requests: {}, such as: {}", HumanCount(errors.count), errors.example));
+        lines.push(format!(
+            "Unanswered {kind} requests: {}, such as: {}",
+            HumanCount(errors.count),
+            errors.example
+        ));
     }
     lines.join("\n")
 }
@@ -101,10 +125,17 @@ pub(crate) fn describe_drain(report: &Report) -> String {
 pub(crate) fn format_verdict(report: &Report) -> String {
     let mut lines = vec![describe_checked(&report.checked)];
     for violation in &report.violations {
-        lines.push(format!("Violation of {}: {:?}, {} times", violation.promise, violation.kind, HumanCount(violation.count)));
+        lines.push(format!(
+            "Violation of {}: {:?}, {} times",
+            violation.promise,
+            violation.kind,
+            HumanCount(violation.count)
+        ));
         lines.extend(violation.examples.iter().take(3).map(|example| format!("  {example}")));
     }
-    lines.extend(report.failed_expectations.iter().map(|failure| format!("Failed expectation: {failure}")));
+    lines.extend(
+        report.failed_expectations.iter().map(|failure| format!("Failed expectation: {failure}")),
+    );
     lines.extend(report.errors.iter().map(|error| format!("Error: {error}")));
     lines.push(if report.passed { "PASSED: no promise was violated" } else { "FAILED" }.into());
     lines.join("\n")

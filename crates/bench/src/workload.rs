@@ -47,10 +47,17 @@ impl Workload {
         let mut weights = load.get_destination_weights(&layout.region_names);
         weights[region] = 0.0;
         let ordinary_accounts = (0..layout.currencies.len())
-            .map(|currency| ShuffledZipf::new(layout.get_ordinary_range(currency), load.zipf_exponent, shuffle_seed))
+            .map(|currency| {
+                ShuffledZipf::new(
+                    layout.get_ordinary_range(currency),
+                    load.zipf_exponent,
+                    shuffle_seed,
+                )
+            })
             .collect();
         let get_max_amount = |currency: &CurrencyInfo| {
-            load.max_amount.map_or(DEFAULT_MAX_AMOUNT, |money| money.to_minor_units(currency.decimals))
+            load.max_amount
+                .map_or(DEFAULT_MAX_AMOUNT, |money| money.to_minor_units(currency.decimals))
         };
         Self {
             region,
@@ -148,7 +155,8 @@ impl Workload {
         } else {
             self.random.random_range(0..self.layout.currencies.len())
         };
-        let mut debit = if is_debit_hot { hot } else { self.draw_ordinary_account(self.region, currency) };
+        let mut debit =
+            if is_debit_hot { hot } else { self.draw_ordinary_account(self.region, currency) };
         let credit = if is_credit_hot {
             Account::new(destination, hot.get_index())
         } else {
@@ -242,13 +250,21 @@ mod tests {
         for batch in &batches {
             for transfer in batch {
                 assert_eq!(layout.get_bank(transfer.debit), layout.get_bank(batch[0].debit));
-                assert_eq!(layout.get_currency(transfer.debit), layout.get_currency(transfer.credit));
+                assert_eq!(
+                    layout.get_currency(transfer.debit),
+                    layout.get_currency(transfer.credit)
+                );
                 assert_ne!(transfer.debit, transfer.credit);
             }
         }
         let assert_percent = |expected: f64, predicate: &dyn Fn(&Transfer) -> bool| {
-            let percent = batches.iter().flatten().filter(|transfer| predicate(transfer)).count() as f64 / 1000.0;
-            assert!((percent / expected - 1.0).abs() < 0.15, "{percent} percent, expected {expected}");
+            let percent = batches.iter().flatten().filter(|transfer| predicate(transfer)).count()
+                as f64
+                / 1000.0;
+            assert!(
+                (percent / expected - 1.0).abs() < 0.15,
+                "{percent} percent, expected {expected}"
+            );
         };
         assert_percent(20.0, &|transfer| transfer.is_cross_region());
         assert_percent(49.5, &|transfer| layout.get_kind(transfer.credit) == AccountKind::Hot);

@@ -41,7 +41,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut scenario = Scenario::read_file(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
     // An unwritable path must fail before the run, not after it.
-    let create_file = |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
+    let create_file = |path: &PathBuf| {
+        File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    };
     let report_file = arguments.report.as_ref().map(create_file).transpose()?;
     let location = match (arguments.cluster, arguments.directory) {
         (Some(path), _) => ClusterLocation::Existing(path),
@@ -49,13 +51,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (None, None) => ClusterLocation::Temporary,
     };
     let binary = arguments.server_binary.map_or_else(std::env::current_exe, std::path::absolute)?;
-    let report = run_until_signal(scenario, RunOptions { binary, location, progress: Progress::to_stderr() })?;
+    let report = run_until_signal(
+        scenario,
+        RunOptions { binary, location, progress: Progress::to_stderr() },
+    )?;
 
     let json = serde_json::to_string_pretty(&report)?;
     if let Some(mut file) = report_file {
         writeln!(file, "{json}").context("cannot write the report")?;
     }
-    let output = if arguments.json { json } else { format!("\n{}", zledger_bench::format_summary(&report)) };
+    let output =
+        if arguments.json { json } else { format!("\n{}", zledger_bench::format_summary(&report)) };
     writeln!(io::stdout(), "{output}")?;
     ensure_passed(&report)
 }
@@ -63,7 +69,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
 /// Runs `scenario`. SIGINT, SIGTERM or SIGHUP stops its cluster and deletes its temporary data.
 pub fn run_until_signal(scenario: Scenario, options: RunOptions) -> Result<Report> {
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
@@ -82,7 +91,10 @@ pub fn run_until_signal(scenario: Scenario, options: RunOptions) -> Result<Repor
 
 /// Fails with the first cause unless `report` has passed.
 pub fn ensure_passed(report: &Report) -> Result<()> {
-    let violations = report.violations.iter().map(|found| format!("{} is violated: {}", found.promise, found.examples[0]));
+    let violations = report
+        .violations
+        .iter()
+        .map(|found| format!("{} is violated: {}", found.promise, found.examples[0]));
     let others = report.errors.iter().chain(&report.failed_expectations).cloned();
     let first_cause = violations.chain(others).next().unwrap_or_default();
     ensure!(report.passed, "the run failed: {}", first_cause.lines().next().unwrap_or_default());

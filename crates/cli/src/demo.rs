@@ -29,7 +29,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         writeln!(io::stdout(), "{INTRODUCTION}")?;
         Progress::to_stdout()
     };
-    let options = RunOptions { binary: std::env::current_exe()?, location: ClusterLocation::Temporary, progress };
+    let options = RunOptions {
+        binary: std::env::current_exe()?,
+        location: ClusterLocation::Temporary,
+        progress,
+    };
     let report = run_until_signal(zledger_bench::build_demo_scenario(), options)?;
     let output = match arguments.json {
         true => serde_json::to_string_pretty(&report)?,

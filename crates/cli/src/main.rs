@@ -4,7 +4,9 @@
 //! own runtime, because the server, the load generator and the one-shot clients need different
 //! thread counts.
 
+mod bench;
 mod client;
+mod demo;
 mod dev;
 mod server;
 
@@ -25,6 +27,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run an outage and its reconciliation on 21 local replicas, in about a minute
+    Demo(demo::Arguments),
     /// Open, show, freeze, close and fund accounts
     Account(client::account::Arguments),
     /// Send, show and prove transfers
@@ -35,6 +39,8 @@ enum Command {
     Reconcile(client::reconcile::Arguments),
     /// Run a local cluster and inject faults into it
     Dev(dev::Arguments),
+    /// Run a scenario, check every answer and report the measurements
+    Bench(bench::Arguments),
     /// Run one replica
     Server(server::Arguments),
 }
@@ -51,11 +57,13 @@ fn main() -> ExitCode {
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
+        Command::Demo(arguments) => demo::run(arguments),
         Command::Account(arguments) => client::account::run(arguments),
         Command::Transfer(arguments) => client::transfer::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
         Command::Server(arguments) => server::run(arguments),
     }
 }

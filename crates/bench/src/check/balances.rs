@@ -83,7 +83,8 @@ pub fn replay_region(
     let confirmed = list_confirmed_credits(order, credits);
     let (mut possible, mut certain) = (credits.iter().peekable(), confirmed.iter().peekable());
     for (index, transfer) in order.transfers.iter().enumerate() {
-        while let Some(credit) = possible.next_if(|credit| credit.not_before <= transfer.not_after) {
+        while let Some(credit) = possible.next_if(|credit| credit.not_before <= transfer.not_after)
+        {
             replay.add_possible_credit(credit);
         }
         while let Some(credit) = certain.next_if(|credit| credit.not_after < transfer.not_before) {
@@ -100,7 +101,8 @@ pub fn replay_region(
 
 fn create_timelines(layout: &AccountLayout, history: &History, region: usize) -> Timelines {
     let remote_reads = history.regions.iter().flat_map(|reader| reader.remote_reads.iter());
-    let reads = history.regions[region].local_reads.iter().chain(remote_reads.map(|remote| &remote.read));
+    let reads =
+        history.regions[region].local_reads.iter().chain(remote_reads.map(|remote| &remote.read));
     let accounts = reads.map(|read| read.account).filter(|account| account.get_region() == region);
     let create_timeline = |account| {
         let ordered = layout.get_opening_balance(account) as i64;
@@ -116,14 +118,14 @@ fn create_timelines(layout: &AccountLayout, history: &History, region: usize) ->
 /// Returns the incoming credits and refunds that some reply showed, sorted by `not_after`.
 fn list_confirmed_credits(order: &Order, credits: &[IncomingCredit]) -> Vec<IncomingCredit> {
     let is_refund = |status| matches!(status, Status::Refunded(_));
-    let refunds = order.transfers.iter().filter(|transfer| is_refund(transfer.outcome.status)).map(|refunded| {
-        IncomingCredit {
+    let refunds = order.transfers.iter().filter(|transfer| is_refund(transfer.outcome.status)).map(
+        |refunded| IncomingCredit {
             account: refunded.record.transfer.debit,
             amount: refunded.record.transfer.amount as i64,
             not_before: refunded.not_before,
             not_after: order.find_first_reply(refunded.record, is_refund),
-        }
-    });
+        },
+    );
     let all = credits.iter().copied().chain(refunds);
     let mut confirmed: Vec<_> = all.filter(|credit| credit.not_after != Timestamp::MAX).collect();
     confirmed.sort_unstable_by_key(|credit| credit.not_after);
@@ -152,7 +154,9 @@ impl Replay<'_> {
         let transfer = &ordered.record.transfer;
         let (id, amount) = (transfer.id, transfer.amount as i64);
         let changes = *self.changes.entry(transfer.debit).or_default();
-        let balance = changes.ordered.saturating_add_unsigned(self.layout.get_opening_balance(transfer.debit));
+        let balance = changes
+            .ordered
+            .saturating_add_unsigned(self.layout.get_opening_balance(transfer.debit));
         let minimum = balance.saturating_add(changes.min_unordered);
         let maximum = balance.saturating_add(changes.max_unordered);
         let account = self.layout.format_account(transfer.debit);
@@ -177,9 +181,15 @@ impl Replay<'_> {
         let amount = transfer.amount as i64;
         let holds = if transfer.is_cross_region() { amount } else { 0 };
         let refundable = if matches!(status, Status::Refunded(_)) { amount } else { 0 };
-        self.apply_change(transfer.debit, Version { transfer_count, ordered: -amount, holds, refundable });
+        self.apply_change(
+            transfer.debit,
+            Version { transfer_count, ordered: -amount, holds, refundable },
+        );
         if !transfer.is_cross_region() {
-            self.apply_change(transfer.credit, Version { transfer_count, ordered: amount, holds: 0, refundable: 0 });
+            self.apply_change(
+                transfer.credit,
+                Version { transfer_count, ordered: amount, holds: 0, refundable: 0 },
+            );
         }
     }
 
@@ -199,21 +209,28 @@ impl Replay<'_> {
         }
     }
 
-    fn check_final_balances(&mut self, balances: &[(Account, Option<Balance>)], violations: &mut Violations) {
+    fn check_final_balances(
+        &mut self,
+        balances: &[(Account, Option<Balance>)],
+        violations: &mut Violations,
+    ) {
         for &(account, actual) in balances {
             let changes = self.changes.remove(&account).unwrap_or_default();
             let change = changes.ordered.saturating_add(changes.max_unordered);
-            let available = change.saturating_add_unsigned(self.layout.get_opening_balance(account));
+            let available =
+                change.saturating_add_unsigned(self.layout.get_opening_balance(account));
             let expected = Balance { available, held: 0 };
             if actual != Some(expected) {
                 let account = self.layout.format_account(account);
-                let description = format_args!("{account} ended with {actual:?}, expected {expected:?}");
+                let description =
+                    format_args!("{account} ended with {actual:?}, expected {expected:?}");
                 violations.add(ViolationKind::WrongBalance, description);
             }
         }
         if let Some(&account) = self.changes.keys().min() {
             let (count, account) = (self.changes.len(), self.layout.format_account(account));
-            let description = format_args!("{count} changed accounts have no final balance, such as {account}");
+            let description =
+                format_args!("{count} changed accounts have no final balance, such as {account}");
             violations.add(ViolationKind::WrongBalance, description);
         }
     }

@@ -31,26 +31,38 @@ pub fn check_checkpoints(layout: &AccountLayout, history: &History, violations: 
     }
 }
 
-fn check_conservation(layout: &AccountLayout, checkpoint: &Checkpoint, violations: &mut Violations) {
+fn check_conservation(
+    layout: &AccountLayout,
+    checkpoint: &Checkpoint,
+    violations: &mut Violations,
+) {
     for (currency, totals) in layout.currencies.iter().zip(&checkpoint.totals) {
         // Money in flight is still held at its source, so it cannot exceed the held total.
         let is_conserved = totals.available + totals.in_flight == totals.issued - totals.redeemed
             && totals.available >= 0
             && (0..=totals.held).contains(&totals.in_flight);
         if !is_conserved {
-            let description = format_args!("checkpoint {} has {} {totals:?}", checkpoint.number, currency.code);
+            let description =
+                format_args!("checkpoint {} has {} {totals:?}", checkpoint.number, currency.code);
             violations.add(ViolationKind::Conservation, description);
         }
     }
 }
 
 /// Once every transfer is final, the run has added exactly its issuances to the available total.
-fn check_final_totals(layout: &AccountLayout, initial: &[Totals], last: &Checkpoint, violations: &mut Violations) {
+fn check_final_totals(
+    layout: &AccountLayout,
+    initial: &[Totals],
+    last: &Checkpoint,
+    violations: &mut Violations,
+) {
     for (index, currency) in layout.currencies.iter().enumerate() {
         let account_count = layout.count_funded_accounts(index) * layout.get_region_count() as u64;
-        let issued = initial[index].issued + i128::from(account_count) * i128::from(currency.opening_balance);
+        let issued = initial[index].issued
+            + i128::from(account_count) * i128::from(currency.opening_balance);
         let redeemed = initial[index].redeemed;
-        let expected = Totals { issued, redeemed, available: issued - redeemed, held: 0, in_flight: 0 };
+        let expected =
+            Totals { issued, redeemed, available: issued - redeemed, held: 0, in_flight: 0 };
         if last.totals[index] != expected {
             let description = format_args!(
                 "final checkpoint {} has {} {:?}, expected {expected:?}",

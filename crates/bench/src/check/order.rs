@@ -58,9 +58,14 @@ impl<'a> Order<'a> {
     }
 
     /// Returns when a reply first showed a status that satisfies `predicate`, or `Timestamp::MAX`.
-    pub fn find_first_reply(&self, record: &TransferRecord, predicate: impl Fn(Status) -> bool) -> Timestamp {
+    pub fn find_first_reply(
+        &self,
+        record: &TransferRecord,
+        predicate: impl Fn(Status) -> bool,
+    ) -> Timestamp {
         let replies = self.iter_replies(record);
-        let matching = replies.filter(|reply| reply.outcome.is_some_and(|outcome| predicate(outcome.status)));
+        let matching =
+            replies.filter(|reply| reply.outcome.is_some_and(|outcome| predicate(outcome.status)));
         matching.map(|reply| reply.completed_at).min().unwrap_or(Timestamp::MAX)
     }
 
@@ -76,12 +81,15 @@ impl<'a> Order<'a> {
 
     /// Returns how many transfers are in blocks up to and including `height`.
     pub fn count_through_height(&self, height: u64) -> usize {
-        self.transfers.partition_point(|transfer| u64::from(transfer.outcome.position.height) <= height)
+        self.transfers
+            .partition_point(|transfer| u64::from(transfer.outcome.position.height) <= height)
     }
 
     fn propagate_time_bounds(&mut self, violations: &mut Violations) {
         for index in 1..self.transfers.len() {
-            let [previous, current] = &mut self.transfers[index - 1..=index] else { unreachable!() };
+            let [previous, current] = &mut self.transfers[index - 1..=index] else {
+                unreachable!()
+            };
             let (id, position) = (current.record.transfer.id, current.outcome.position);
             if position == previous.outcome.position {
                 let other_id = previous.record.transfer.id;
@@ -123,13 +131,15 @@ impl IncomingCredit {
         for order in orders {
             for OrderedTransfer { record, outcome, not_before, .. } in &order.transfers {
                 let transfer = &record.transfer;
-                let is_incoming = transfer.is_cross_region() && transfer.credit.get_region() == destination;
+                let is_incoming =
+                    transfer.is_cross_region() && transfer.credit.get_region() == destination;
                 if is_incoming && outcome.status == Status::Settled {
                     credits.push(Self {
                         account: transfer.credit,
                         amount: transfer.amount as i64,
                         not_before: *not_before,
-                        not_after: order.find_first_reply(record, |status| status == Status::Settled),
+                        not_after: order
+                            .find_first_reply(record, |status| status == Status::Settled),
                     });
                 }
             }

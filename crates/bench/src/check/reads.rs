@@ -76,21 +76,32 @@ fn explain_read(
     transfer_counts: RangeInclusive<usize>,
     min_unordered: i64,
 ) -> Option<Progress> {
-    let balance = read.balance.filter(|balance| balance.available >= 0 && !transfer_counts.is_empty())?;
-    let find_end = |count| timeline.versions.partition_point(|version| version.transfer_count <= count);
-    let versions = &timeline.versions[find_end(*transfer_counts.start()) - 1..find_end(*transfer_counts.end())];
+    let balance =
+        read.balance.filter(|balance| balance.available >= 0 && !transfer_counts.is_empty())?;
+    let find_end =
+        |count| timeline.versions.partition_point(|version| version.transfer_count <= count);
+    let versions = &timeline.versions
+        [find_end(*transfer_counts.start()) - 1..find_end(*transfer_counts.end())];
     let possible_credits = timeline.possible_credits.get_sum_before(read.completed_at + 1);
     let explanations = versions.iter().filter_map(|version| {
         let unordered = balance.available.saturating_sub(version.ordered);
         let max_unordered = possible_credits.saturating_add(version.refundable);
-        let fits = (min_unordered..=max_unordered).contains(&unordered) && (0..=version.holds).contains(&balance.held);
+        let fits = (min_unordered..=max_unordered).contains(&unordered)
+            && (0..=version.holds).contains(&balance.held);
         fits.then_some(Progress { transfer_count: version.transfer_count, unordered })
     });
-    explanations.reduce(|first, other| Progress { unordered: first.unordered.min(other.unordered), ..first })
+    explanations.reduce(|first, other| Progress {
+        unordered: first.unordered.min(other.unordered),
+        ..first
+    })
 }
 
 /// Checks that the readable checkpoint of one region never decreases, across all of its clients.
-fn check_checkpoint_numbers(region_name: &str, history: &RegionHistory, violations: &mut Violations) {
+fn check_checkpoint_numbers(
+    region_name: &str,
+    history: &RegionHistory,
+    violations: &mut Violations,
+) {
     let mut by_invocation: Vec<_> = history.remote_reads.iter().collect();
     let mut by_completion = by_invocation.clone();
     by_invocation.sort_unstable_by_key(|remote| remote.read.invoked_at);
@@ -98,7 +109,9 @@ fn check_checkpoint_numbers(region_name: &str, history: &RegionHistory, violatio
     let mut completed = by_completion.into_iter().peekable();
     let mut highest = 0;
     for remote in by_invocation {
-        while let Some(earlier) = completed.next_if(|earlier| earlier.read.completed_at < remote.read.invoked_at) {
+        while let Some(earlier) =
+            completed.next_if(|earlier| earlier.read.completed_at < remote.read.invoked_at)
+        {
             highest = earlier.checkpoint.max(highest);
         }
         if remote.checkpoint < highest.max(remote.min_checkpoint) {
@@ -125,7 +138,8 @@ fn check_remote_balances(
     let mut first_answers = HashMap::default();
     for remote in remote_reads.filter(|remote| remote.read.account.get_region() == region) {
         let read = &remote.read;
-        let first_answer = *first_answers.entry((read.account, remote.checkpoint)).or_insert(read.balance);
+        let first_answer =
+            *first_answers.entry((read.account, remote.checkpoint)).or_insert(read.balance);
         let explanation = find_checkpoint(checkpoints, remote.checkpoint).and_then(|checkpoint| {
             let transfer_count = order.count_through_height(checkpoint.heights[region]);
             explain_read(read, &timelines[&read.account], transfer_count..=transfer_count, 0)
@@ -141,12 +155,19 @@ fn find_checkpoint(checkpoints: &[Checkpoint], number: u64) -> Option<&Checkpoin
     Some(&checkpoints[index])
 }
 
-fn report_read(layout: &AccountLayout, read: &AccountRead, kind: ViolationKind, violations: &mut Violations) {
+fn report_read(
+    layout: &AccountLayout,
+    read: &AccountRead,
+    kind: ViolationKind,
+    violations: &mut Violations,
+) {
     let AccountRead { account, invoked_at, completed_at, balance } = *read;
     let is_negative = balance.is_some_and(|Balance { available, held }| available < 0 || held < 0);
     let account = layout.format_account(account);
     violations.add(
         if is_negative { ViolationKind::NegativeBalance } else { kind },
-        format_args!("a read of {account} from {invoked_at} to {completed_at} us returned {balance:?}"),
+        format_args!(
+            "a read of {account} from {invoked_at} to {completed_at} us returned {balance:?}"
+        ),
     );
 }

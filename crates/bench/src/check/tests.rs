@@ -67,7 +67,10 @@ impl Fixture {
             totals: totals.clone(),
         });
         let build_region = |balances: &[(Account, i64)]| RegionHistory {
-            final_balances: balances.iter().map(|&(account, available)| (account, Some(Balance { available, held: 0 }))).collect(),
+            final_balances: balances
+                .iter()
+                .map(|&(account, available)| (account, Some(Balance { available, held: 0 })))
+                .collect(),
             checkpoints: checkpoints.to_vec(),
             ..RegionHistory::default()
         };
@@ -97,7 +100,12 @@ impl Fixture {
     fn add_observation(&mut self, transfer: usize, time: Timestamp, status: Option<Status>) {
         let record = self.transfers[transfer];
         let outcome = status.map(|status| Outcome { status, ..record.final_outcome.unwrap() });
-        let observation = Observation { id: record.transfer.id, invoked_at: time, completed_at: time + 1, outcome };
+        let observation = Observation {
+            id: record.transfer.id,
+            invoked_at: time,
+            completed_at: time + 1,
+            outcome,
+        };
         self.history.regions[record.transfer.debit.get_region()].observations.push(observation);
     }
 
@@ -106,7 +114,13 @@ impl Fixture {
     }
 
     /// Adds a read of account 0 of sg, served by fra.
-    fn add_remote_read(&mut self, time: Timestamp, min_checkpoint: u64, checkpoint: u64, available: i64) {
+    fn add_remote_read(
+        &mut self,
+        time: Timestamp,
+        min_checkpoint: u64,
+        checkpoint: u64,
+        available: i64,
+    ) {
         let read = build_read(0, time, available, 0);
         self.history.regions[1].remote_reads.push(RemoteRead { read, min_checkpoint, checkpoint });
     }
@@ -118,7 +132,12 @@ impl Fixture {
 
 fn build_read(index: u32, time: Timestamp, available: i64, held: i64) -> AccountRead {
     let balance = Some(Balance { available, held });
-    AccountRead { account: get_sg_account(index), invoked_at: time, completed_at: time + 1, balance }
+    AccountRead {
+        account: get_sg_account(index),
+        invoked_at: time,
+        completed_at: time + 1,
+        balance,
+    }
 }
 
 #[track_caller]
@@ -165,9 +184,15 @@ fn detects_a_lost_transfer() {
 
 #[test]
 fn detects_a_changed_outcome() {
-    assert_violations(&[ChangedOutcome], |fixture| fixture.get_final_outcome(LOCAL).position.index = 1);
-    assert_violations(&[ChangedOutcome], |fixture| fixture.add_observation(LOCAL, 105, Some(Status::Held)));
-    assert_violations(&[ChangedOutcome], |fixture| fixture.add_observation(TO_CLOSED, 900, Some(Status::Settled)));
+    assert_violations(&[ChangedOutcome], |fixture| {
+        fixture.get_final_outcome(LOCAL).position.index = 1
+    });
+    assert_violations(&[ChangedOutcome], |fixture| {
+        fixture.add_observation(LOCAL, 105, Some(Status::Held))
+    });
+    assert_violations(&[ChangedOutcome], |fixture| {
+        fixture.add_observation(TO_CLOSED, 900, Some(Status::Settled))
+    });
     assert_violations(&[ChangedOutcome], |fixture| {
         fixture.add_observation(OUTGOING, 250, Some(Status::Settled));
         fixture.add_observation(OUTGOING, 260, Some(Status::Held));
@@ -211,9 +236,15 @@ fn detects_a_wrong_outcome() {
 
 #[test]
 fn detects_a_double_credit_a_missing_refund_and_a_leftover_hold() {
-    assert_violations(&[WrongBalance], |fixture| fixture.get_final_balance(get_fra_account(0)).available += 200);
-    assert_violations(&[WrongBalance], |fixture| fixture.get_final_balance(get_sg_account(0)).available -= 300);
-    assert_violations(&[WrongBalance], |fixture| fixture.get_final_balance(get_sg_account(0)).held = 200);
+    assert_violations(&[WrongBalance], |fixture| {
+        fixture.get_final_balance(get_fra_account(0)).available += 200
+    });
+    assert_violations(&[WrongBalance], |fixture| {
+        fixture.get_final_balance(get_sg_account(0)).available -= 300
+    });
+    assert_violations(&[WrongBalance], |fixture| {
+        fixture.get_final_balance(get_sg_account(0)).held = 200
+    });
     assert_violations(&[WrongBalance], |fixture| fixture.history.regions[1].final_balances.clear());
 }
 
@@ -222,18 +253,25 @@ fn detects_a_negative_balance() {
     assert_violations(&[NegativeBalance], |fixture| fixture.add_read(0, 50, -1, 0));
     // The credit that the debit spends was not sent until after the debit was acknowledged.
     assert_violations(&[NegativeBalance], |fixture| {
-        fixture.transfers[INCOMING].scheduled_at = fixture.transfers[SPENDS_INCOMING].completed_at + 1;
+        fixture.transfers[INCOMING].scheduled_at =
+            fixture.transfers[SPENDS_INCOMING].completed_at + 1;
         fixture.transfers[INCOMING].completed_at = 900;
     });
     // A hold cannot be funded by its own refund.
-    assert_violations(&[NegativeBalance], |fixture| fixture.transfers[TO_CLOSED].transfer.amount = 701);
+    assert_violations(&[NegativeBalance], |fixture| {
+        fixture.transfers[TO_CLOSED].transfer.amount = 701
+    });
 }
 
 #[test]
 fn detects_an_unjustified_rejection() {
-    assert_violations(&[UnjustifiedRejection], |fixture| fixture.transfers[OVERDRAFT].transfer.amount = 1100);
+    assert_violations(&[UnjustifiedRejection], |fixture| {
+        fixture.transfers[OVERDRAFT].transfer.amount = 1100
+    });
     let reject_spending = |fixture: &mut Fixture| {
-        fixture.change_outcome(SPENDS_INCOMING, |outcome| outcome.status = Status::Rejected(Reason::InsufficientFunds));
+        fixture.change_outcome(SPENDS_INCOMING, |outcome| {
+            outcome.status = Status::Rejected(Reason::InsufficientFunds)
+        });
         fixture.get_final_balance(get_sg_account(2)).available += 1400;
         fixture.get_final_balance(get_sg_account(3)).available -= 1400;
     };
@@ -304,7 +342,9 @@ fn detects_totals_that_do_not_conserve_money() {
 
 #[test]
 fn detects_forked_and_receding_checkpoints() {
-    assert_violations(&[InconsistentCheckpoint], |fixture| fixture.history.regions[1].checkpoints[1].root.push('x'));
+    assert_violations(&[InconsistentCheckpoint], |fixture| {
+        fixture.history.regions[1].checkpoints[1].root.push('x')
+    });
     assert_violations(&[InconsistentCheckpoint], |fixture| {
         fixture.change_checkpoint(2, |checkpoint| checkpoint.heights[1] = 0);
     });

@@ -40,13 +40,27 @@ impl FinalityProbe {
     }
 
     /// Adds at most one held transfer of an acknowledged request to the sample.
-    pub fn offer_transfers(&self, session: &Session, batch: &[Transfer], outcomes: &[Outcome], scheduled_at: Timestamp) {
-        let Some(index) = outcomes.iter().position(|outcome| outcome.status == Status::Held) else { return };
-        let (transfer, layout, samples) = (batch[index], &session.context.layout, &mut *self.0.lock());
+    pub fn offer_transfers(
+        &self,
+        session: &Session,
+        batch: &[Transfer],
+        outcomes: &[Outcome],
+        scheduled_at: Timestamp,
+    ) {
+        let Some(index) = outcomes.iter().position(|outcome| outcome.status == Status::Held) else {
+            return;
+        };
+        let (transfer, layout, samples) =
+            (batch[index], &session.context.layout, &mut *self.0.lock());
         let sampled = samples.queues.iter().find_map(VecDeque::front);
-        let is_sampled_bank = sampled.is_none_or(|pending| layout.get_bank(pending.transfer.debit) == layout.get_bank(transfer.debit));
+        let is_sampled_bank = sampled.is_none_or(|pending| {
+            layout.get_bank(pending.transfer.debit) == layout.get_bank(transfer.debit)
+        });
         let queue = &mut samples.queues[transfer.credit.get_region()];
-        if is_sampled_bank && scheduled_at >= samples.next_sample_at && queue.len() < MAX_PENDING_PER_DESTINATION {
+        if is_sampled_bank
+            && scheduled_at >= samples.next_sample_at
+            && queue.len() < MAX_PENDING_PER_DESTINATION
+        {
             queue.push_back(Pending { transfer, scheduled_at });
             samples.next_sample_at = scheduled_at + MIN_SAMPLE_INTERVAL;
         }
@@ -58,7 +72,8 @@ impl FinalityProbe {
         let (mut window, mut deadline) = (MIN_WINDOW, 0);
         loop {
             let oldest = self.list_oldest(window);
-            let final_count = if oldest.is_empty() { 0 } else { self.poll_once(session, &oldest).await };
+            let final_count =
+                if oldest.is_empty() { 0 } else { self.poll_once(session, &oldest).await };
             if final_count > 0 || !is_stopped() {
                 deadline = clock.read_time() + STOP_TIMEOUT;
             } else if oldest.is_empty() || clock.read_time() > deadline {
@@ -93,7 +108,12 @@ impl FinalityProbe {
             let queue = &mut self.0.lock().queues[pending.transfer.credit.get_region()];
             let index = queue.iter().position(|queued| queued.transfer.id == pending.transfer.id);
             queue.remove(index.expect("only this function removes samples"));
-            session.record_observations(&[pending.transfer], invoked_at, completed_at, [outcome].into_iter());
+            session.record_observations(
+                &[pending.transfer],
+                invoked_at,
+                completed_at,
+                [outcome].into_iter(),
+            );
             record_sample(session, pending, completed_at);
             final_count += 1;
         }

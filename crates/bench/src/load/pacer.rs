@@ -85,9 +85,11 @@ impl Pacer {
         if self.load.transfers_per_second != Rate::ClosedLoop {
             return;
         }
-        let request_count = (CLOSED_LOOP_TRANSFERS / self.load.batch_size).clamp(MIN_CLOSED_LOOP_REQUESTS, MAX_CLOSED_LOOP_REQUESTS);
+        let request_count = (CLOSED_LOOP_TRANSFERS / self.load.batch_size)
+            .clamp(MIN_CLOSED_LOOP_REQUESTS, MAX_CLOSED_LOOP_REQUESTS);
         for _ in 0..request_count.div_ceil(self.shard_count) {
-            let (workload, load, loads) = (self.create_workload(), self.load.clone(), self.loads.clone());
+            let (workload, load, loads) =
+                (self.create_workload(), self.load.clone(), self.loads.clone());
             self.runtime.spawn(self.shard.clone().run_closed_loop(workload, load, loads));
         }
     }
@@ -97,7 +99,9 @@ impl Pacer {
         let clock = self.shard.session.context.clock;
         let mut processes = self.start_arrivals(clock.read_time());
         loop {
-            let next = processes.iter_mut().min_by(|first, second| first.next_time.total_cmp(&second.next_time));
+            let next = processes
+                .iter_mut()
+                .min_by(|first, second| first.next_time.total_cmp(&second.next_time));
             let Some(next) = next else {
                 self.sleep_until(None);
                 return;
@@ -135,7 +139,8 @@ impl Pacer {
     /// Returns false if the load changed before `deadline`.
     fn sleep_until(&self, deadline: Option<Instant>) -> bool {
         while self.loads.has_changed().is_ok_and(|has_changed| !has_changed) {
-            let remaining = deadline.map_or(MAX_SLEEP, |deadline| deadline.saturating_duration_since(Instant::now()));
+            let remaining = deadline
+                .map_or(MAX_SLEEP, |deadline| deadline.saturating_duration_since(Instant::now()));
             if remaining.is_zero() {
                 return true;
             }
@@ -157,22 +162,33 @@ impl Pacer {
             }
             RequestKind::LocalRead => {
                 let account = workload.draw_read_account(shard.session.region);
-                Box::pin(async move { drop(shard.session.read_local_account(replica, account).await) })
+                Box::pin(
+                    async move { drop(shard.session.read_local_account(replica, account).await) },
+                )
             }
             RequestKind::RemoteRead => {
                 let region = workload.draw_remote_region();
                 let account = workload.draw_read_account(region);
                 let carries_checkpoint = workload.draw_index(MIN_CHECKPOINT_INTERVAL) == 0;
                 Box::pin(async move {
-                    drop(shard.session.read_remote_account(replica, account, carries_checkpoint).await);
+                    drop(
+                        shard
+                            .session
+                            .read_remote_account(replica, account, carries_checkpoint)
+                            .await,
+                    );
                 })
             }
             RequestKind::StatusRead | RequestKind::ProofRead => {
                 let random = workload.draw_index(u32::MAX as usize);
                 Box::pin(async move {
-                    let Some((transfer, outcome)) = shard.select_recent_transfer(random) else { return };
+                    let Some((transfer, outcome)) = shard.select_recent_transfer(random) else {
+                        return;
+                    };
                     drop(match kind {
-                        RequestKind::ProofRead => shard.session.sample_proof(transfer, outcome).await,
+                        RequestKind::ProofRead => {
+                            shard.session.sample_proof(transfer, outcome).await
+                        }
                         _ => shard.session.read_status(transfer).await,
                     });
                 })

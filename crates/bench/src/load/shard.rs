@@ -70,7 +70,9 @@ impl Shard {
             tokio::spawn(self.clone().send_duplicates(duplicates, retry_delay));
         }
         // The session has recorded any error.
-        let Ok(outcomes) = self.session.submit_transfers(&batch, scheduled_at).await else { return };
+        let Ok(outcomes) = self.session.submit_transfers(&batch, scheduled_at).await else {
+            return;
+        };
         if let Some(probe) = &self.finality_probe {
             probe.offer_transfers(&self.session, &batch, &outcomes, scheduled_at);
         }
@@ -86,7 +88,12 @@ impl Shard {
     }
 
     /// Keeps one request in flight until `loads` changes.
-    pub async fn run_closed_loop(self: Arc<Self>, mut workload: Workload, load: Load, loads: watch::Receiver<Load>) {
+    pub async fn run_closed_loop(
+        self: Arc<Self>,
+        mut workload: Workload,
+        load: Load,
+        loads: watch::Receiver<Load>,
+    ) {
         let retry_delay = Duration::from_secs_f64(load.retry_delay_seconds);
         while loads.has_changed().is_ok_and(|has_changed| !has_changed) {
             let batch = workload.draw_batch(load.batch_size);

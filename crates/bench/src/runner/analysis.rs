@@ -70,23 +70,43 @@ impl RunRecord {
         }
         if self.is_complete {
             violations.merge(check_history(&context.layout, &history));
-            let verify_evidence = |region: usize| evidence[region].verify(&context.layout, genesis, &history.regions[region].checkpoints);
-            map_regions(evidence.len(), verify_evidence).into_iter().for_each(|found| violations.merge(found));
+            let verify_evidence = |region: usize| {
+                evidence[region].verify(
+                    &context.layout,
+                    genesis,
+                    &history.regions[region].checkpoints,
+                )
+            };
+            map_regions(evidence.len(), verify_evidence)
+                .into_iter()
+                .for_each(|found| violations.merge(found));
             report.checked = count_checked(&history.regions, &evidence);
-            let proofs = evidence.into_iter().flat_map(|evidence| evidence.proofs).map(|sample| sample.proof);
-            report.sample_proof = proofs.max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
+            let proofs = evidence
+                .into_iter()
+                .flat_map(|evidence| evidence.proofs)
+                .map(|sample| sample.proof);
+            report.sample_proof = proofs
+                .max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
         }
         report.violations = violations.into_list();
         report.errors = self.errors;
-        report.passed = report.violations.is_empty() && report.failed_expectations.is_empty() && report.errors.is_empty();
+        report.passed = report.violations.is_empty()
+            && report.failed_expectations.is_empty()
+            && report.errors.is_empty();
         report
     }
 
     fn report_phases(&mut self, context: &Context) {
-        let measurements = Measurements::compute(context, &self.recordings, &self.phases, &self.samples);
+        let measurements =
+            Measurements::compute(context, &self.recordings, &self.phases, &self.samples);
         for (phase, measured) in measurements.phases {
             let step = &context.scenario.steps[phase.step_index];
-            check_step_expectations(&context.scenario, phase, &measured, &mut self.report.failed_expectations);
+            check_step_expectations(
+                &context.scenario,
+                phase,
+                &measured,
+                &mut self.report.failed_expectations,
+            );
             if let Some(label) = &step.label {
                 self.report.phases.insert(label.clone(), measured);
             }
@@ -98,7 +118,8 @@ impl RunRecord {
     fn report_drain(&mut self) {
         let report = &mut self.report;
         let Some(drain) = &self.last_drain else {
-            let records = self.recordings.iter().flat_map(|recording| recording.history.iter_transfers());
+            let records =
+                self.recordings.iter().flat_map(|recording| recording.history.iter_transfers());
             let transfer_count = records.filter(|record| record.transfer.is_cross_region()).count();
             if transfer_count > 0 {
                 report.wan_bytes_per_transfer = self.total_wan_bytes as f64 / transfer_count as f64;
@@ -107,7 +128,8 @@ impl RunRecord {
         };
         report.drain_seconds = to_seconds(drain.ended_at - drain.started_at);
         for (&(source, destination), range) in &drain.backlog {
-            let initial = self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
+            let initial =
+                self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
             let skipped_count = range.start.saturating_sub(initial.unwrap_or_default().sent_count);
             let statuses = list_channel_statuses(&self.recordings[source].history, destination);
             let buffered_count = range.end - range.start;
@@ -117,15 +139,22 @@ impl RunRecord {
             }
             report.buffered_count += buffered_count;
         }
-        report.wan_bytes_per_transfer = drain.wan_bytes as f64 / report.buffered_count.max(1) as f64;
+        report.wan_bytes_per_transfer =
+            drain.wan_bytes as f64 / report.buffered_count.max(1) as f64;
     }
 }
 
 /// Returns the final statuses of the holds toward `destination`, in the order of their channel.
-fn list_channel_statuses(history: &RegionHistory, destination: usize) -> impl Iterator<Item = Status> {
-    let records = history.iter_transfers().filter(|record| record.transfer.credit.get_region() == destination);
+fn list_channel_statuses(
+    history: &RegionHistory,
+    destination: usize,
+) -> impl Iterator<Item = Status> {
+    let records = history
+        .iter_transfers()
+        .filter(|record| record.transfer.credit.get_region() == destination);
     let outcomes = records.filter_map(|record| record.final_outcome);
-    let mut holds: Vec<_> = outcomes.filter(|outcome| !matches!(outcome.status, Status::Rejected(_))).collect();
+    let mut holds: Vec<_> =
+        outcomes.filter(|outcome| !matches!(outcome.status, Status::Rejected(_))).collect();
     holds.sort_unstable_by_key(|outcome| outcome.position);
     holds.into_iter().map(|outcome| outcome.status)
 }

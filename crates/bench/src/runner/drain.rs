@@ -88,11 +88,20 @@ impl Runner {
             if final_count >= required_count {
                 let (started_at, _) = self.drains.origin.expect("delimit_backlog sets the origin");
                 let seconds = to_seconds(sample.time - started_at);
-                stage.print_result(&format!("{} held transfers final at their source after {seconds:.1} s", HumanCount(final_count)));
-                return if until_percent == 100.0 { self.complete_drain(backlog, sample).await } else { Ok(()) };
+                stage.print_result(&format!(
+                    "{} held transfers final at their source after {seconds:.1} s",
+                    HumanCount(final_count)
+                ));
+                return if until_percent == 100.0 {
+                    self.complete_drain(backlog, sample).await
+                } else {
+                    Ok(())
+                };
             }
             if Instant::now() >= deadline {
-                let message = format!("drain: {final_count} of {required_count} transfers are final after {timeout:?}");
+                let message = format!(
+                    "drain: {final_count} of {required_count} transfers are final after {timeout:?}"
+                );
                 stage.print_result(&message);
                 self.record.report.failed_expectations.push(message);
                 return Ok(());
@@ -101,7 +110,10 @@ impl Runner {
         }
     }
 
-    async fn delimit_backlog(&mut self, between: Option<&[String; 2]>) -> Result<BTreeMap<Direction, Range<u64>>> {
+    async fn delimit_backlog(
+        &mut self,
+        between: Option<&[String; 2]>,
+    ) -> Result<BTreeMap<Direction, Range<u64>>> {
         let directions = list_directions(&self.context.scenario, between, false);
         let sample = self.monitor.fetch_sample(&self.auditor).await;
         let wan_bytes = self.count_wan_bytes().await?;
@@ -113,8 +125,13 @@ impl Runner {
         Ok(directions.into_iter().map(delimit).collect())
     }
 
-    async fn complete_drain(&mut self, backlog: BTreeMap<Direction, Range<u64>>, sample: Sample) -> Result<()> {
-        let (started_at, initial_wan_bytes) = self.drains.origin.expect("delimit_backlog sets the origin");
+    async fn complete_drain(
+        &mut self,
+        backlog: BTreeMap<Direction, Range<u64>>,
+        sample: Sample,
+    ) -> Result<()> {
+        let (started_at, initial_wan_bytes) =
+            self.drains.origin.expect("delimit_backlog sets the origin");
         let wan_bytes = self.count_wan_bytes().await? - initial_wan_bytes;
         self.drains.first_sequences.retain(|direction, _| !backlog.contains_key(direction));
         if self.drains.first_sequences.is_empty() {
@@ -125,8 +142,14 @@ impl Runner {
         backlog.keys().for_each(|&(source, _)| heights[source] = sample.heights[source]);
         let region = backlog.keys().next().map_or(0, |&(source, _)| source);
         self.drains.coverage = JoinSet::new();
-        self.drains.coverage.spawn(wait_for_coverage(self.context.clone(), self.auditor.clone(), region, heights));
-        self.drains.last_complete = Some(CompleteDrain { started_at, ended_at: sample.time, backlog, wan_bytes });
+        self.drains.coverage.spawn(wait_for_coverage(
+            self.context.clone(),
+            self.auditor.clone(),
+            region,
+            heights,
+        ));
+        self.drains.last_complete =
+            Some(CompleteDrain { started_at, ended_at: sample.time, backlog, wan_bytes });
         Ok(())
     }
 }
@@ -139,10 +162,16 @@ fn count_final(backlog: &BTreeMap<Direction, Range<u64>>, sample: &Sample) -> u6
 }
 
 /// Returns the time at which `region` first served a checkpoint that covers `heights`.
-async fn wait_for_coverage(context: Arc<Context>, auditor: Client, region: usize, heights: Vec<u64>) -> Timestamp {
+async fn wait_for_coverage(
+    context: Arc<Context>,
+    auditor: Client,
+    region: usize,
+    heights: Vec<u64>,
+) -> Timestamp {
     loop {
         let reply = auditor.get_checkpoint(context.get_region_name(region), None).await;
-        let checkpoint = reply.ok().and_then(|reply| convert_checkpoint(&context.layout, &reply).ok());
+        let checkpoint =
+            reply.ok().and_then(|reply| convert_checkpoint(&context.layout, &reply).ok());
         if checkpoint.is_some_and(|checkpoint| checkpoint.covers(&heights)) {
             return context.clock.read_time();
         }

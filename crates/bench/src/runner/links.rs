@@ -42,7 +42,8 @@ pub struct Links {
 
 impl Links {
     pub fn new(scenario: &Scenario) -> Self {
-        let build_state = |configured| Arc::new(Mutex::new(LinkState { configured, oscillating_rtt_ms: None }));
+        let build_state =
+            |configured| Arc::new(Mutex::new(LinkState { configured, oscillating_rtt_ms: None }));
         Self {
             states: scenario.list_links().into_iter().map(build_state).collect(),
             cut_directions: BTreeSet::new(),
@@ -53,7 +54,8 @@ impl Links {
 
     /// Returns whether either direction between two regions is cut.
     pub fn is_cut(&self, first: usize, second: usize) -> bool {
-        self.cut_directions.contains(&(first, second)) || self.cut_directions.contains(&(second, first))
+        self.cut_directions.contains(&(first, second))
+            || self.cut_directions.contains(&(second, first))
     }
 
     pub fn has_cut(&self) -> bool {
@@ -82,12 +84,20 @@ impl Links {
 }
 
 /// Returns the directions of the link `between` two regions, or of all links.
-pub fn list_directions(scenario: &Scenario, between: Option<&[String; 2]>, one_way: bool) -> Vec<Direction> {
+pub fn list_directions(
+    scenario: &Scenario,
+    between: Option<&[String; 2]>,
+    one_way: bool,
+) -> Vec<Direction> {
     let regions = &scenario.regions;
-    let pairs = (0..regions.len()).flat_map(|source| (0..regions.len()).map(move |other| (source, other)));
+    let pairs =
+        (0..regions.len()).flat_map(|source| (0..regions.len()).map(move |other| (source, other)));
     let is_selected = |&(source, destination): &Direction| {
         let names = (&regions[source], &regions[destination]);
-        source != destination && between.is_none_or(|[first, second]| names == (first, second) || !one_way && names == (second, first))
+        source != destination
+            && between.is_none_or(|[first, second]| {
+                names == (first, second) || !one_way && names == (second, first)
+            })
     };
     pairs.filter(is_selected).collect()
 }
@@ -96,7 +106,11 @@ impl Runner {
     pub(super) async fn cut_links(&mut self, selection: &LinkSelection) -> Result<()> {
         let LinkSelection { between, one_way } = selection;
         self.get_controller().cut(to_names(between), *one_way).await?;
-        self.links.cut_directions.extend(list_directions(&self.context.scenario, between.as_ref(), *one_way));
+        self.links.cut_directions.extend(list_directions(
+            &self.context.scenario,
+            between.as_ref(),
+            *one_way,
+        ));
         Ok(())
     }
 
@@ -114,7 +128,11 @@ impl Runner {
         Ok(())
     }
 
-    pub(super) async fn change_link(&self, between: &[String; 2], changes: &toml::Table) -> Result<()> {
+    pub(super) async fn change_link(
+        &self,
+        between: &[String; 2],
+        changes: &toml::Table,
+    ) -> Result<()> {
         let mut state = self.links.get_state(&self.context.scenario, between).lock().await;
         state.configured = state.configured.apply_changes(changes)?;
         state.apply(self.get_controller()).await
@@ -124,13 +142,24 @@ impl Runner {
         let state = self.links.get_state(&self.context.scenario, &oscillation.between).clone();
         let end = Instant::now() + Duration::from_secs_f64(oscillation.seconds);
         self.links.oscillations.push((oscillation.between.clone(), end));
-        self.links.tasks.spawn(oscillate_link(self.get_controller().clone(), state, oscillation.clone(), end));
+        self.links.tasks.spawn(oscillate_link(
+            self.get_controller().clone(),
+            state,
+            oscillation.clone(),
+            end,
+        ));
     }
 
     /// Returns the bytes that all links have carried, or 0 without a local cluster.
     pub(super) async fn count_wan_bytes(&self) -> Result<u64> {
         let Some(controller) = &self.controller else { return Ok(0) };
-        Ok(controller.get_status().await?.links.iter().map(|link| link.statistics.forwarded_bytes).sum())
+        Ok(controller
+            .get_status()
+            .await?
+            .links
+            .iter()
+            .map(|link| link.statistics.forwarded_bytes)
+            .sum())
     }
 }
 
@@ -138,7 +167,12 @@ fn to_names(between: &Option<[String; 2]>) -> Option<[&str; 2]> {
     between.as_ref().map(|names| names.each_ref().map(String::as_str))
 }
 
-async fn oscillate_link(controller: Controller, state: Arc<Mutex<LinkState>>, oscillation: Oscillation, end: Instant) -> Result<()> {
+async fn oscillate_link(
+    controller: Controller,
+    state: Arc<Mutex<LinkState>>,
+    oscillation: Oscillation,
+    end: Instant,
+) -> Result<()> {
     let set_round_trip = async |rtt_ms| {
         let mut state = state.lock().await;
         state.oscillating_rtt_ms = rtt_ms;
@@ -146,7 +180,12 @@ async fn oscillate_link(controller: Controller, state: Arc<Mutex<LinkState>>, os
     };
     let (mut edge, mut is_high) = (Instant::now(), false);
     while edge < end {
-        set_round_trip(Some(if is_high { oscillation.high_rtt_ms } else { oscillation.low_rtt_ms })).await?;
+        set_round_trip(Some(if is_high {
+            oscillation.high_rtt_ms
+        } else {
+            oscillation.low_rtt_ms
+        }))
+        .await?;
         edge += Duration::from_secs_f64(oscillation.period_seconds / 2.0);
         is_high = !is_high;
         sleep_until(edge.min(end)).await;

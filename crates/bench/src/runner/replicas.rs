@@ -62,22 +62,39 @@ struct Candidate {
 }
 
 impl Runner {
-    pub(super) async fn apply_fault(&mut self, fault: Fault, selection: &ReplicaSelection, stage: &Stage) -> Result<()> {
+    pub(super) async fn apply_fault(
+        &mut self,
+        fault: Fault,
+        selection: &ReplicaSelection,
+        stage: &Stage,
+    ) -> Result<()> {
         let candidates = self.list_candidates(fault, selection).await?;
         let selected = select_replicas(candidates, selection, fault.get_undone().is_some());
         let ReplicaSelection { region, target, .. } = selection;
-        let may_be_empty = matches!(fault, Fault::Restart | Fault::Resume | Fault::Rejoin) || *target == Target::All;
-        ensure!(may_be_empty || !selected.is_empty(), "no replica of {region} fits target {target:?}");
-        let names: Vec<_> = selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)).collect();
+        let may_be_empty = matches!(fault, Fault::Restart | Fault::Resume | Fault::Rejoin)
+            || *target == Target::All;
+        ensure!(
+            may_be_empty || !selected.is_empty(),
+            "no replica of {region} fits target {target:?}"
+        );
+        let names: Vec<_> =
+            selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)).collect();
         let started_at = Instant::now();
         try_join_all(names.iter().map(|name| self.apply_to_replica(fault, name))).await?;
-        stage.print_result(&format!("replicas: {}", Vec::from_iter(names.iter().map(ReplicaName::to_string)).join(", ")));
+        stage.print_result(&format!(
+            "replicas: {}",
+            Vec::from_iter(names.iter().map(ReplicaName::to_string)).join(", ")
+        ));
         for (name, candidate) in names.into_iter().zip(selected) {
             self.replicas.was_leader.insert((fault, name.clone()), candidate.is_leader);
             if fault == Fault::Restart {
                 let controller = self.get_controller().clone();
                 self.replicas.restarts.spawn(async move {
-                    controller.wait_until_ready(&name, RESTART_TIMEOUT).await.ok().map(|()| started_at.elapsed())
+                    controller
+                        .wait_until_ready(&name, RESTART_TIMEOUT)
+                        .await
+                        .ok()
+                        .map(|()| started_at.elapsed())
                 });
             }
         }
@@ -121,11 +138,17 @@ impl Runner {
             Fault::Isolate => replica.isolation.is_none(),
             Fault::Rejoin => replica.isolation.is_some(),
             Fault::Wipe | Fault::SaveDisk => true,
-            Fault::RestoreDisk => self.replicas.was_leader.contains_key(&(Fault::SaveDisk, replica.name.clone())),
+            Fault::RestoreDisk => {
+                self.replicas.was_leader.contains_key(&(Fault::SaveDisk, replica.name.clone()))
+            }
         }
     }
 
-    async fn list_candidates(&self, fault: Fault, selection: &ReplicaSelection) -> Result<Vec<Candidate>> {
+    async fn list_candidates(
+        &self,
+        fault: Fault,
+        selection: &ReplicaSelection,
+    ) -> Result<Vec<Candidate>> {
         let region = self.context.scenario.find_region(&selection.region)?;
         let mut replicas = self.get_controller().get_status().await?.replicas;
         replicas.retain(|replica| replica.name.region == selection.region);
@@ -140,18 +163,26 @@ impl Runner {
         let build_candidate = |replica: &ReplicaStatus| Candidate {
             index: replica.name.index,
             is_leader: match fault.get_undone() {
-                Some(undone) => self.replicas.was_leader.get(&(undone, replica.name.clone())) == Some(&true),
+                Some(undone) => {
+                    self.replicas.was_leader.get(&(undone, replica.name.clone())) == Some(&true)
+                }
                 None => leader == Some(replica.name.index),
             },
             is_healthy: is_healthy(replica),
         };
-        Ok(replicas.iter().filter(|replica| self.can_apply(fault, replica)).map(build_candidate).collect())
+        Ok(replicas
+            .iter()
+            .filter(|replica| self.can_apply(fault, replica))
+            .map(build_candidate)
+            .collect())
     }
 
     /// Ignores a leader that a fault has just hit, whose last status is out of date.
     fn find_leader(&self, region: usize, replicas: &[ReplicaStatus]) -> Option<u8> {
         let statuses = self.monitor.list_statuses(region).into_iter();
-        let leaders = statuses.filter(|status| status.role == ReplicaRole::Leader && is_healthy(&replicas[usize::from(status.replica)]));
+        let leaders = statuses.filter(|status| {
+            status.role == ReplicaRole::Leader && is_healthy(&replicas[usize::from(status.replica)])
+        });
         leaders.max_by_key(|status| status.term).map(|status| status.replica)
     }
 }
@@ -161,16 +192,28 @@ fn is_healthy(replica: &ReplicaStatus) -> bool {
 }
 
 /// Prefers healthy replicas. Without a `count`, an undo applies to every candidate of a role.
-fn select_replicas(mut candidates: Vec<Candidate>, selection: &ReplicaSelection, is_undo: bool) -> Vec<Candidate> {
+fn select_replicas(
+    mut candidates: Vec<Candidate>,
+    selection: &ReplicaSelection,
+    is_undo: bool,
+) -> Vec<Candidate> {
     let ReplicaSelection { target, count, .. } = *selection;
     candidates.retain(|candidate| match target {
         Target::Leader => candidate.is_leader || count.is_some(),
         Target::Follower => !candidate.is_leader,
         Target::All => true,
-        Target::Index(first) => (first..first + count.unwrap_or(1)).contains(&candidate.index.into()),
+        Target::Index(first) => {
+            (first..first + count.unwrap_or(1)).contains(&candidate.index.into())
+        }
     });
-    candidates.sort_by_key(|candidate| (!(target == Target::Leader && candidate.is_leader), !candidate.is_healthy));
-    candidates.truncate(count.unwrap_or(if is_undo || target == Target::All { usize::MAX } else { 1 }));
+    candidates.sort_by_key(|candidate| {
+        (!(target == Target::Leader && candidate.is_leader), !candidate.is_healthy)
+    });
+    candidates.truncate(count.unwrap_or(if is_undo || target == Target::All {
+        usize::MAX
+    } else {
+        1
+    }));
     candidates
 }
 
@@ -181,7 +224,11 @@ mod tests {
     #[test]
     fn selection_follows_target_and_count() {
         // Replica 2 leads, and replica 0 is isolated.
-        let candidates = Vec::from_iter((0..5).map(|index| Candidate { index, is_leader: index == 2, is_healthy: index != 0 }));
+        let candidates = Vec::from_iter((0..5).map(|index| Candidate {
+            index,
+            is_leader: index == 2,
+            is_healthy: index != 0,
+        }));
         for (target, count, is_undo, expected) in [
             (Target::Leader, None, false, &[2][..]),
             (Target::Leader, Some(3), false, &[2, 1, 3]),

@@ -60,9 +60,17 @@ impl Runner {
                 self.start_oscillation(oscillation);
                 Ok(())
             }
-            Action::Backlog { transfers, regions } => self.submit_backlogs(*transfers, regions.as_deref(), stage).await,
+            Action::Backlog { transfers, regions } => {
+                self.submit_backlogs(*transfers, regions.as_deref(), stage).await
+            }
             Action::Drain { until_percent, between, timeout_seconds } => {
-                self.wait_for_drain(until_percent.unwrap_or(100.0), between.as_ref(), *timeout_seconds, stage).await
+                self.wait_for_drain(
+                    until_percent.unwrap_or(100.0),
+                    between.as_ref(),
+                    *timeout_seconds,
+                    stage,
+                )
+                .await
             }
             Action::Kill(selection) => self.apply_fault(Fault::Kill, selection, stage).await,
             Action::Pause(selection) => self.apply_fault(Fault::Pause, selection, stage).await,
@@ -71,8 +79,12 @@ impl Runner {
             Action::Resume(selection) => self.apply_fault(Fault::Resume, selection, stage).await,
             Action::Rejoin(selection) => self.apply_fault(Fault::Rejoin, selection, stage).await,
             Action::Wipe(selection) => self.apply_fault(Fault::Wipe, selection, stage).await,
-            Action::SaveDisk(selection) => self.apply_fault(Fault::SaveDisk, selection, stage).await,
-            Action::RestoreDisk(selection) => self.apply_fault(Fault::RestoreDisk, selection, stage).await,
+            Action::SaveDisk(selection) => {
+                self.apply_fault(Fault::SaveDisk, selection, stage).await
+            }
+            Action::RestoreDisk(selection) => {
+                self.apply_fault(Fault::RestoreDisk, selection, stage).await
+            }
         }
     }
 
@@ -103,24 +115,41 @@ impl Runner {
     }
 
     /// Without any cut link, a backlog goes to all other regions.
-    async fn submit_backlogs(&self, transfer_count: u64, selected: Option<&[String]>, stage: &Stage) -> Result<()> {
+    async fn submit_backlogs(
+        &self,
+        transfer_count: u64,
+        selected: Option<&[String]>,
+        stage: &Stage,
+    ) -> Result<()> {
         let regions = &self.context.scenario.regions;
         let mut sources = Vec::new();
         for (source, name) in regions.iter().enumerate() {
             let others = (0..regions.len()).filter(|&other| other != source);
-            let cut: Vec<_> = others.clone().filter(|&other| self.links.is_cut(source, other)).collect();
-            if selected.map_or(!cut.is_empty() || !self.links.has_cut(), |selected| selected.contains(name)) {
+            let cut: Vec<_> =
+                others.clone().filter(|&other| self.links.is_cut(source, other)).collect();
+            if selected.map_or(!cut.is_empty() || !self.links.has_cut(), |selected| {
+                selected.contains(name)
+            }) {
                 let destinations = if cut.is_empty() { others.collect() } else { cut };
-                sources.push((&self.sessions[source], self.get_load_generator().get_load(source), destinations));
+                sources.push((
+                    &self.sessions[source],
+                    self.get_load_generator().get_load(source),
+                    destinations,
+                ));
             }
         }
         let total_count = transfer_count * sources.len() as u64;
         stage.set_length(total_count);
         let started_at = self.context.clock.read_time();
-        let submissions = sources.iter().map(|(session, load, destinations)| submit_backlog(session, load, destinations, transfer_count, stage));
+        let submissions = sources.iter().map(|(session, load, destinations)| {
+            submit_backlog(session, load, destinations, transfer_count, stage)
+        });
         try_join_all(submissions).await?;
         let seconds = to_seconds(self.context.clock.read_time() - started_at);
-        stage.print_result(&format!("{} transfers acknowledged in {seconds:.1} s", HumanCount(total_count)));
+        stage.print_result(&format!(
+            "{} transfers acknowledged in {seconds:.1} s",
+            HumanCount(total_count)
+        ));
         Ok(())
     }
 }

@@ -20,7 +20,10 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 const CHECKPOINT_INTERVAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Polls `condition` until it returns `Ok`, and fails with its last `Err` after `timeout`.
-pub async fn wait_until<T>(timeout: Duration, mut condition: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+pub async fn wait_until<T>(
+    timeout: Duration,
+    mut condition: impl AsyncFnMut() -> Result<T>,
+) -> Result<T> {
     let deadline = Instant::now() + timeout;
     loop {
         match condition().await {
@@ -43,12 +46,22 @@ impl Runner {
         let number = self.wait_for_checkpoint(0, heights, |_| true).await?.number;
         let check_idle = |region: usize, status: &api::Status| {
             let (height, readable) = (status.height, status.readable_checkpoint);
-            ensure!(height >= heights[region], "is at height {height}, expected {}", heights[region]);
-            ensure!(heights.len() == 1 || readable >= number, "reads at checkpoint {readable}, expected {number}");
+            ensure!(
+                height >= heights[region],
+                "is at height {height}, expected {}",
+                heights[region]
+            );
+            ensure!(
+                heights.len() == 1 || readable >= number,
+                "reads at checkpoint {readable}, expected {number}"
+            );
             ensure!(!status.has_background_work, "has background work");
             Ok(())
         };
-        let check_all = async || self.check_replicas(check_idle).inspect_err(|error| stage.set_message(error.to_string()));
+        let check_all = async || {
+            self.check_replicas(check_idle)
+                .inspect_err(|error| stage.set_message(error.to_string()))
+        };
         wait_until(REPLICA_TIMEOUT, check_all).await
     }
 
@@ -61,10 +74,15 @@ impl Runner {
     ) -> Result<Checkpoint> {
         let name = self.context.get_region_name(region);
         let read_checkpoint = async || {
-            let Some(reply) = self.read_latest_checkpoint(region).await? else { bail!("{name} has no checkpoint") };
+            let Some(reply) = self.read_latest_checkpoint(region).await? else {
+                bail!("{name} has no checkpoint")
+            };
             let checkpoint = convert_checkpoint(&self.context.layout, &reply)?;
             let is_expected = checkpoint.covers(heights) && predicate(&checkpoint);
-            ensure!(is_expected, "{name} has {checkpoint:?}, expected one that settles heights {heights:?}");
+            ensure!(
+                is_expected,
+                "{name} has {checkpoint:?}, expected one that settles heights {heights:?}"
+            );
             Ok(checkpoint)
         };
         wait_until(PROGRESS_TIMEOUT, read_checkpoint).await
@@ -85,7 +103,11 @@ impl Runner {
             let read_lower_count = async || {
                 let sample = self.monitor.get_sample();
                 stage.set_message(sample.describe_links());
-                ensure!(sample.count_buffered() < buffered_count, "no progress with {}", sample.describe_links());
+                ensure!(
+                    sample.count_buffered() < buffered_count,
+                    "no progress with {}",
+                    sample.describe_links()
+                );
                 Ok(sample.count_buffered())
             };
             buffered_count = wait_until(PROGRESS_TIMEOUT, read_lower_count).await?;
@@ -98,11 +120,17 @@ impl Runner {
         let expected_count = usize::from(self.context.scenario.replica_count);
         for (region, name) in self.context.scenario.regions.iter().enumerate() {
             let statuses = self.monitor.list_statuses(region);
-            ensure!(statuses.len() == expected_count, "{} of {expected_count} replicas of {name} answer", statuses.len());
+            ensure!(
+                statuses.len() == expected_count,
+                "{} of {expected_count} replicas of {name} answer",
+                statuses.len()
+            );
             for status in &statuses {
-                let (index, waiting_for) = (status.replica, status.waiting_for.as_deref().unwrap_or("a leader"));
+                let (index, waiting_for) =
+                    (status.replica, status.waiting_for.as_deref().unwrap_or("a leader"));
                 ensure!(status.ready, "replica {name}-{index} waits for {waiting_for}");
-                check(region, status).map_err(|error| anyhow::anyhow!("replica {name}-{index} {error}"))?;
+                check(region, status)
+                    .map_err(|error| anyhow::anyhow!("replica {name}-{index} {error}"))?;
             }
         }
         Ok(())

@@ -131,7 +131,8 @@ impl Load {
             "hot_credit_percent and hot_debit_percent must be 0 when hot_account_count is 0"
         );
         ensure!(
-            scenario.regions.len() > 1 || self.cross_region_percent + self.remote_reads_per_second == 0.0,
+            scenario.regions.len() > 1
+                || self.cross_region_percent + self.remote_reads_per_second == 0.0,
             "cross_region_percent and remote_reads_per_second must be 0 with a single region"
         );
         self.validate_destination_weights(scenario)
@@ -143,8 +144,13 @@ impl Load {
         }
         let weights = self.get_destination_weights(&scenario.regions);
         let (weight_count, region_count) = (weights.len(), scenario.regions.len());
-        ensure!(weight_count == region_count, "destination_weights has {weight_count} values, expected {region_count}");
-        weights.into_iter().try_for_each(|weight| ensure_range("a destination weight", weight, 0.0, 1e9))
+        ensure!(
+            weight_count == region_count,
+            "destination_weights has {weight_count} values, expected {region_count}"
+        );
+        weights
+            .into_iter()
+            .try_for_each(|weight| ensure_range("a destination weight", weight, 0.0, 1e9))
     }
 }
 
@@ -172,7 +178,10 @@ impl Money {
 
 /// Relative weights of the regions as destinations.
 #[derive(Clone, Debug, Deserialize, Serialize, PartialEq)]
-#[serde(untagged, expecting = "a table of weights by region, or an array with one weight per region")]
+#[serde(
+    untagged,
+    expecting = "a table of weights by region, or an array with one weight per region"
+)]
 pub enum DestinationWeights {
     /// One weight per region, in the order of `regions`.
     InOrder(Vec<f64>),
@@ -194,7 +203,9 @@ impl TryFrom<NumberOrText> for Rate {
         match value {
             NumberOrText::Number(rate) => Ok(Self::OpenLoop(rate)),
             NumberOrText::Text(text) if text == "max" => Ok(Self::ClosedLoop),
-            NumberOrText::Text(text) => Err(format!("transfers_per_second is {text:?}, expected a number or \"max\"")),
+            NumberOrText::Text(text) => {
+                Err(format!("transfers_per_second is {text:?}, expected a number or \"max\""))
+            }
         }
     }
 }
@@ -214,7 +225,9 @@ impl TryFrom<NumberOrText> for Money {
     fn try_from(value: NumberOrText) -> Result<Self, String> {
         match value {
             NumberOrText::Number(amount) => Ok(Self(amount)),
-            NumberOrText::Text(text) => text.parse().map(Self).map_err(|_| format!("{text:?} is not a decimal amount")),
+            NumberOrText::Text(text) => {
+                text.parse().map(Self).map_err(|_| format!("{text:?} is not a decimal amount"))
+            }
         }
     }
 }

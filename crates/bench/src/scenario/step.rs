@@ -114,7 +114,10 @@ pub struct ReplicaSelection {
 
 /// The `target` key.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
-#[serde(rename_all = "snake_case", expecting = "\"leader\", \"follower\", \"all\" or a replica index")]
+#[serde(
+    rename_all = "snake_case",
+    expecting = "\"leader\", \"follower\", \"all\" or a replica index"
+)]
 pub enum Target {
     /// The current leader, then followers if `count` exceeds 1.
     Leader,
@@ -164,11 +167,16 @@ impl TryFrom<toml::Table> for Step {
 impl Step {
     fn from_table(mut table: toml::Table) -> Result<Self> {
         let label = table.remove("label").map(toml::Value::try_into).transpose()?;
-        let expect = table.remove("expect").map(toml::Value::try_into).transpose()?.unwrap_or_default();
-        let Some(name) = table.get("action").and_then(toml::Value::as_str).map(str::to_owned) else {
+        let expect =
+            table.remove("expect").map(toml::Value::try_into).transpose()?.unwrap_or_default();
+        let Some(name) = table.get("action").and_then(toml::Value::as_str).map(str::to_owned)
+        else {
             bail!("a step needs the string key `action`");
         };
-        ensure!(!UNSUPPORTED_ACTIONS.contains(&name.as_str()), "action {name:?} is not supported by this version");
+        ensure!(
+            !UNSUPPORTED_ACTIONS.contains(&name.as_str()),
+            "action {name:?} is not supported by this version"
+        );
 
         // The other keys of these two actions are validated against the table that they change.
         let (own_keys, changed_keys): (toml::Table, toml::Table) =
@@ -188,8 +196,12 @@ impl Step {
         for region in self.expect.writes_refused.iter().chain(&self.expect.alarm) {
             scenario.find_region(region)?;
         }
-        let has_baseline = scenario.steps.iter().any(|step| step.label.as_deref() == Some("baseline"));
-        ensure!(has_baseline || self.expect.max_p99_ratio.is_none(), "max_p99_ratio needs a step labelled \"baseline\"");
+        let has_baseline =
+            scenario.steps.iter().any(|step| step.label.as_deref() == Some("baseline"));
+        ensure!(
+            has_baseline || self.expect.max_p99_ratio.is_none(),
+            "max_p99_ratio needs a step labelled \"baseline\""
+        );
         self.action.validate(scenario)
     }
 }
@@ -197,25 +209,36 @@ impl Step {
 impl Action {
     /// Returns whether the action changes a link or a process, which needs a local cluster.
     pub(crate) fn is_fault(&self) -> bool {
-        !matches!(self, Self::Run { .. } | Self::SetLoad { .. } | Self::Backlog { .. } | Self::Drain { .. })
+        !matches!(
+            self,
+            Self::Run { .. } | Self::SetLoad { .. } | Self::Backlog { .. } | Self::Drain { .. }
+        )
     }
 
     fn validate(&self, scenario: &Scenario) -> Result<()> {
         match self {
             Self::Run { seconds } => ensure_range("seconds", *seconds, 0.0, MAX_SECONDS),
-            Self::SetLoad { region, .. } => region.iter().try_for_each(|region| scenario.find_region(region).map(drop)),
+            Self::SetLoad { region, .. } => {
+                region.iter().try_for_each(|region| scenario.find_region(region).map(drop))
+            }
             Self::SetLink { between, changes } => {
                 scenario.find_pair(between)?;
                 scenario.get_link(between).apply_changes(changes).map(drop)
             }
             Self::Cut(selection) | Self::Heal(selection) => {
                 ensure!(selection.between.is_some() || !selection.one_way, "one_way needs between");
-                selection.between.iter().try_for_each(|between| scenario.find_pair(between).map(drop))
+                selection
+                    .between
+                    .iter()
+                    .try_for_each(|between| scenario.find_pair(between).map(drop))
             }
             Self::Oscillate(oscillation) => oscillation.validate(scenario),
             Self::Backlog { regions, .. } => {
                 ensure!(scenario.regions.len() > 1, "backlog needs at least 2 regions");
-                regions.iter().flatten().try_for_each(|region| scenario.find_region(region).map(drop))
+                regions
+                    .iter()
+                    .flatten()
+                    .try_for_each(|region| scenario.find_region(region).map(drop))
             }
             Self::Drain { until_percent, between, timeout_seconds } => {
                 ensure_range("until_percent", until_percent.unwrap_or(100.0), 0.0, 100.0)?;

@@ -17,7 +17,8 @@ fn parse_step(step: &str) -> Result<Scenario> {
 #[test]
 fn every_project_scenario_is_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let paths: Vec<_> = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let paths: Vec<_> =
+        std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(paths.len() >= 8);
     for path in paths {
         assert!(!Scenario::read_file(&path).unwrap().steps.is_empty());
@@ -38,9 +39,14 @@ fn set_load_replaces_only_its_keys() {
 
 #[test]
 fn target_is_a_role_or_an_index() {
-    for (text, expected) in [("\"leader\"", Target::Leader), ("\"all\"", Target::All), ("2", Target::Index(2))] {
-        let scenario = parse_step(&format!("action = \"kill\"; region = \"sg\"; target = {text}")).unwrap();
-        assert!(matches!(&scenario.steps[0].action, Action::Kill(selection) if selection.target == expected));
+    for (text, expected) in
+        [("\"leader\"", Target::Leader), ("\"all\"", Target::All), ("2", Target::Index(2))]
+    {
+        let scenario =
+            parse_step(&format!("action = \"kill\"; region = \"sg\"; target = {text}")).unwrap();
+        assert!(
+            matches!(&scenario.steps[0].action, Action::Kill(selection) if selection.target == expected)
+        );
     }
 }
 
@@ -50,7 +56,10 @@ fn errors_name_the_cause() {
         (r#"action = "run"; seconds = 1; second = 2"#, "unknown field `second`"),
         (r#"action = "run"; seconds = -1"#, "seconds is -1"),
         (r#"action = "run"; seconds = nan"#, "seconds is NaN"),
-        (r#"action = "run"; seconds = 1; expect = { max_p98_ms = 1 }"#, "unknown field `max_p98_ms`"),
+        (
+            r#"action = "run"; seconds = 1; expect = { max_p98_ms = 1 }"#,
+            "unknown field `max_p98_ms`",
+        ),
         (r#"action = "run"; seconds = 1; expect = { max_p99_ratio = 2 }"#, "labelled \"baseline\""),
         (r#"action = "fly""#, "unknown variant `fly`"),
         (r#"action = "tamper"; region = "sg"; target = "all""#, "\"tamper\" is not supported"),
