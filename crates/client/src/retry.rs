@@ -132,7 +132,7 @@ impl Call {
         }
         match response.status() {
             StatusCode::OK => Ok(response.into_body()),
-            _ => Err(classify_response(&response)),
+            _ => Err(classify_response(&response, self.is_write)),
         }
     }
 
@@ -176,7 +176,7 @@ impl From<TransportError> for Failure {
     }
 }
 
-fn classify_response(response: &Response<Bytes>) -> Failure {
+fn classify_response(response: &Response<Bytes>, is_write: bool) -> Failure {
     let status = response.status();
     let Ok(problem) = serde_json::from_slice::<Box<Problem>>(response.body()) else {
         let cause = format!("HTTP {status} without a problem document");
@@ -192,6 +192,7 @@ fn classify_response(response: &Response<Bytes>) -> Failure {
             Failure::Transient { cause: problem.to_string(), may_have_applied: false }
         }
         _ if status.is_client_error() => Failure::Refused(problem),
+        _ if status == StatusCode::INTERNAL_SERVER_ERROR && !is_write => Failure::Refused(problem),
         _ => Failure::Transient { cause: problem.to_string(), may_have_applied: true },
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures_util::future::join_all;
-use zledger_client::api::{Amount, ChannelReport, Reconciliation, Tally};
+use zledger_client::api::{Amount, ChannelReport, ProblemCode, Reconciliation, Tally};
 
 use super::{
     Options, Session,
@@ -22,7 +22,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { region, options }: Arguments) -> Result<()> {
     run_to_completion(async {
-        let reports = fetch_reports(&options.open_session("auditor")?, region).await;
+        let reports = fetch_reports(&options.open_session("auditor")?, region).await?;
         let newest = reports.iter().max_by_key(|report| report.checkpoint);
         let newest = newest.context("no region returned a reconciliation report")?;
         let violations = find_violations(&reports)?;
@@ -35,16 +35,22 @@ pub fn run(Arguments { region, options }: Arguments) -> Result<()> {
     })
 }
 
-async fn fetch_reports(session: &Session, region: Option<String>) -> Vec<Reconciliation> {
+/// Skips a region that has no report, but fails if one finds its own checkpoint invalid.
+async fn fetch_reports(session: &Session, region: Option<String>) -> Result<Vec<Reconciliation>> {
     let regions: Vec<_> = match &region {
         Some(region) => vec![region],
         None => session.cluster.regions.keys().collect(),
     };
-    let queries = regions.into_iter().map(async |region| {
-        let result = session.client.get_reconciliation(region).await;
-        result.inspect_err(|error| eprintln!("warning: no report from {region}: {error}")).ok()
-    });
-    join_all(queries).await.into_iter().flatten().collect()
+    let queries = regions.iter().map(|region| session.client.get_reconciliation(region));
+    let mut reports = Vec::new();
+    for (region, result) in regions.iter().zip(join_all(queries).await) {
+        match result {
+            Ok(report) => reports.push(report),
+            Err(error) if error.has_code(ProblemCode::InternalError) => bail!("{region}: {error}"),
+            Err(error) => eprintln!("warning: no report from {region}: {error}"),
+        }
+    }
+    Ok(reports)
 }
 
 /// Checks each report's equations, and that reports of the same checkpoint are equal.

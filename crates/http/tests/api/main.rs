@@ -1,0 +1,8 @@
+//! Tests of the server and the client together, over TLS, against an in-memory backend.
+
+mod documents;
+mod limits;
+mod retries;
+mod roles;
+mod support;
+mod validation;

@@ -1,0 +1,104 @@
+//! What each credential may and may not do.
+
+use serde_json::json;
+use zledger_client::{Client, ClientConfig, Error, Method, api::Uuid};
+use zledger_types::{Reason, Status};
+
+use crate::support::{Cluster, build_transfer};
+
+const CREDENTIALS: [&str; 7] =
+    ["bank-1", "bank-2", "bank-3", "treasury", "operator", "auditor", "replica"];
+
+#[tokio::test]
+async fn each_route_is_forbidden_to_all_but_its_roles() {
+    let cluster = Cluster::start();
+    cluster.insert_account("sg", "sg:1:1", 0);
+    cluster.insert_account("sg", "fra:1:1", 0);
+    let opening = json!({"id": "sg:1:1", "currency": "EUR"});
+    let transfer = json!(build_transfer("sg:1:1", "sg:2:1"));
+    let build_supply =
+        || json!({"id": Uuid::new_v4(), "account": "sg:1:1", "amount": "1", "currency": "EUR"});
+    let items = json!([{"account": "sg:1:1", "amount": "1"}]);
+    let bulk = json!({"id": Uuid::new_v4(), "currency": "EUR", "items": items});
+    let readers = &["bank-1", "treasury", "operator", "auditor"];
+    let routes: [(_, _, &[&str]); _] = [
+        ("/v1/accounts", Some(opening.clone()), &["bank-1"]),
+        ("/v1/accounts/batch", Some(json!({"items": [opening]})), &["bank-1"]),
+        ("/v1/accounts/sg:1:1/freeze", Some(json!({})), &["bank-1", "operator"]),
+        ("/v1/accounts/sg:1:1/unfreeze", Some(json!({})), &["bank-1", "operator"]),
+        ("/v1/accounts/sg:1:1/close", Some(json!({})), &["bank-1", "operator"]),
+        ("/v1/transfers", Some(transfer.clone()), &["bank-1"]),
+        ("/v1/transfers/batch", Some(json!({"items": [transfer]})), &["bank-1"]),
+        ("/v1/issuances", Some(build_supply()), &["treasury"]),
+        ("/v1/issuances/batch", Some(json!({"items": [build_supply()]})), &["treasury"]),
+        ("/v1/issuances/bulk", Some(bulk), &["treasury"]),
+        ("/v1/redemptions", Some(build_supply()), &["treasury"]),
+        ("/v1/accounts/lookup", Some(json!({"ids": ["sg:1:1"]})), readers),
+        ("/v1/accounts/sg:1:1", None, readers),
+        ("/v1/accounts/fra:1:1", None, readers),
+        ("/v1/checkpoints/latest", None, &CREDENTIALS[..6]),
+        ("/v1/reconciliation", None, &CREDENTIALS[..6]),
+        ("/v1/status", None, &CREDENTIALS[..6]),
+        ("/metrics", None, &CREDENTIALS[..6]),
+    ];
+    for credential in CREDENTIALS {
+        let client = cluster.create_client(credential);
+        for (path, body, permitted) in &routes {
+            let method = if body.is_some() { Method::POST } else { Method::GET };
+            let body = body.as_ref().map(ToString::to_string).unwrap_or_default();
+            let submission_count = cluster.lock_state("sg").submissions.len();
+            match client.send_raw_request("sg", method, path, body).await {
+                Ok(_) => assert!(permitted.contains(&credential), "{credential} reached {path}"),
+                Err(error) => {
+                    assert!(!permitted.contains(&credential), "{credential}, {path}: {error}");
+                    assert_eq!(error.get_problem().unwrap().status, 403);
+                    assert_eq!(cluster.lock_state("sg").submissions.len(), submission_count);
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether each way of reading bank 1's transfer `id` finds it, or its error's text.
+async fn read_transfer(client: &Client, id: Uuid) -> [Result<bool, String>; 3] {
+    [
+        client.get_transfer("sg", id, Some(1)).await.map(|_| true),
+        client.get_proof("sg", id, Some(1), None).await.map(|_| true),
+        client.lookup_transfers("sg", &[id], Some(1)).await.map(|results| results[0].is_some()),
+    ]
+    .map(|result| result.map_err(|error| error.to_string()))
+}
+
+#[tokio::test]
+async fn other_banks_cannot_tell_that_a_transfer_exists() {
+    let cluster = Cluster::start();
+    let [sender, receiver, third_party, treasury, operator, auditor, _] =
+        CREDENTIALS.map(|credential| cluster.create_client(credential));
+    let request = build_transfer("sg:1:1", "sg:2:1");
+    let missing = read_transfer(&third_party, request.id).await;
+    assert!(matches!(missing, [Err(_), Err(_), Ok(false)]));
+
+    sender.send_transfer(&request).await.unwrap();
+    assert_eq!(read_transfer(&third_party, request.id).await, missing);
+    for client in [&sender, &receiver, &operator, &auditor] {
+        assert_eq!(read_transfer(client, request.id).await, [Ok(true), Ok(true), Ok(true)]);
+    }
+    for result in read_transfer(&treasury, request.id).await {
+        assert!(result.unwrap_err().contains("HTTP 403"));
+    }
+    let error = auditor.get_transfer("sg", request.id, None).await.unwrap_err();
+    assert_eq!(error.get_problem().unwrap().field.as_deref(), Some("bank"));
+
+    cluster.lock_state("sg").log[0].1 = Status::Rejected(Reason::InsufficientFunds);
+    assert_eq!(read_transfer(&receiver, request.id).await, missing);
+}
+
+#[tokio::test]
+async fn certificate_of_another_authority_fails_the_handshake() {
+    let (cluster, other_cluster) = (Cluster::start(), Cluster::start());
+    let foreign = other_cluster.file.credentials["bank-1"].clone();
+    let config = ClientConfig::from_cluster_file(&cluster.file, "bank-1").unwrap();
+    let config = ClientConfig { certificate: foreign.certificate, key: foreign.key, ..config };
+    let client = Client::new(&config).unwrap().pin_replica("sg", 0).unwrap();
+    assert!(matches!(client.get_status("sg").await, Err(Error::Unavailable(_))));
+}
