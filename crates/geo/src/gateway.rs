@@ -36,8 +36,7 @@ pub struct GatewayConfig {
 
 /// A region's interface to the other regions, for one term of one regional leader.
 ///
-/// The driver calls [`poll_output`](Self::poll_output) after each batch of inputs. Times must not
-/// decrease from one call to the next.
+/// The driver calls [`poll_output`](Self::poll_output) after each batch of inputs.
 pub struct Gateway<S: GatewayStore> {
     region: RegionId,
     store: S,
@@ -49,6 +48,8 @@ pub struct Gateway<S: GatewayStore> {
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
+    /// The highest monotonic time so far.
+    monotonic_us: u64,
 }
 
 impl<S: GatewayStore> Gateway<S> {
@@ -72,6 +73,7 @@ impl<S: GatewayStore> Gateway<S> {
             global: GlobalMember::new(region, incarnation, store.clone(), view.clone())?,
             router: Router::new(genesis, signer),
             outputs: Outputs::default(),
+            monotonic_us: now.monotonic_us,
             store,
             view,
         })
@@ -94,6 +96,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Reports a new session with `region`. It replaces any earlier one.
     pub fn handle_connected(&mut self, now: Now, region: RegionId) {
+        let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.open_session(now);
         }
@@ -109,6 +112,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Reports a measurement of the direct link to `region`.
     pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
+        let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
         }
@@ -117,6 +121,7 @@ impl<S: GatewayStore> Gateway<S> {
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
     /// and so is every message of a region with an alarm.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
+        let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from).filter(|_| !self.heads.has_alarm(from)) else {
             return;
         };
@@ -157,6 +162,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Advances the timers. Call it about every 10 ms.
     pub fn tick(&mut self, now: Now) {
+        let now = self.advance_clock(now);
         self.router.expire_neighbors(now);
         self.global.tick(now);
     }
@@ -164,6 +170,7 @@ impl<S: GatewayStore> Gateway<S> {
     /// Does a bounded amount of work, and returns the effects of all inputs so far. After an error
     /// from the store, the gateway must be dropped.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
+        let now = self.advance_clock(now);
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
             peer.poll_commands(now, view, heads, outputs);
@@ -183,6 +190,12 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
         let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;
         Some(rtt_ms.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Keeps time from decreasing, since inputs that different threads stamped can be out of order.
+    fn advance_clock(&mut self, now: Now) -> Now {
+        self.monotonic_us = self.monotonic_us.max(now.monotonic_us);
+        Now { monotonic_us: self.monotonic_us, ..now }
     }
 
     fn handle_content(&mut self, from: RegionId, content: Content) {

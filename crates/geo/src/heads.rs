@@ -5,7 +5,8 @@
 //! dependencies, so its recorded heads always form a consistent cut.
 //!
 //! A relayed head comes without a proof, because only its origin has the hashes. It is accepted on
-//! its certificate, and its origin must prove it before a higher direct head is recorded.
+//! its certificate, and its origin is asked for the proof. If it is the highest head known, the proof
+//! must arrive before a higher direct head is recorded.
 //!
 //! Every alarm rests on certified heads that cannot be on one chain. A deposed leader's heads are
 //! on the chain, and its proofs name the height that they start from, so it cannot cause one.

@@ -201,3 +201,6 @@ fn compute_median<'a>(samples: impl Iterator<Item = &'a Sample>) -> u64 {
     let middle = (round_trips.len() - 1) / 2;
     *round_trips.select_nth_unstable(middle).1
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,7 +10,8 @@ use zledger_types::{Checkpoint, Hash, RegionId, Stream};
 /// the gateway asks for nothing beyond those.
 pub trait GatewayStore: Clone {
     /// Returns the encoding of parcel `index` of the `stream` to `peer`. The parcel's leaf is the
-    /// leaf hash of these bytes.
+    /// leaf hash of these bytes. A hold parcel that was resolved and discarded must give
+    /// [`io::ErrorKind::NotFound`], which is not fatal.
     fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 
     /// Returns the range proof of the non-empty `range` in the stream's tree of `size` parcels.

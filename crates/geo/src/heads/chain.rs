@@ -19,7 +19,20 @@ pub(super) struct Chain {
     /// Heads that were proven to be on one chain with the recorded anchor.
     proven: VecDeque<Arc<CertifiedHead>>,
     /// Relayed heads that still need that proof.
-    unproven: Vec<Arc<CertifiedHead>>,
+    unproven: Vec<RelayedHead>,
+}
+
+struct RelayedHead {
+    certified: Arc<CertifiedHead>,
+    /// Whether it arrived ahead of the proven chain. Heads that arrive behind it must not delay
+    /// records, because a lagging relay or a catch-up on checkpoints keeps supplying new ones.
+    is_blocking: bool,
+}
+
+impl RelayedHead {
+    fn get_height(&self) -> u64 {
+        self.certified.head.height()
+    }
 }
 
 impl Chain {
@@ -32,21 +45,23 @@ impl Chain {
     }
 
     pub fn list_unproven_heights(&self) -> Vec<u64> {
-        self.unproven.iter().map(|certified| certified.head.height()).collect()
+        self.unproven.iter().map(RelayedHead::get_height).collect()
     }
 
-    /// Returns the latest head, unless that would pass an unproven one. The log keeps no other
-    /// trace of an unproven head, so the next leader could not ask for its proof.
+    /// Returns the latest head, unless that would pass a blocking one. The log keeps no other trace
+    /// of an unproven head, so the next leader could not ask for its proof.
     pub fn get_recordable(&self) -> Option<&Arc<CertifiedHead>> {
-        let limit = self.unproven.first().map_or(u64::MAX, |lowest| lowest.head.height());
+        let lowest = self.unproven.iter().find(|relayed| relayed.is_blocking);
+        let limit = lowest.map_or(u64::MAX, RelayedHead::get_height);
         self.get_latest().filter(|latest| latest.head.height() < limit)
     }
 
-    /// Compares `new` with the nearest known heads.
+    /// Compares `new` with the latest head, which reveals a rollback, and with the nearest ones.
     pub fn check_head(&self, new: &Arc<CertifiedHead>) -> Result<(), Alarm> {
         let index = self.proven.partition_point(|known| known.head.height() < new.head.height());
         let nearest = self.proven.iter().skip(index.saturating_sub(1)).take(2);
-        nearest.chain(&self.unproven).try_for_each(|known| {
+        let relayed = self.unproven.iter().map(|relayed| &relayed.certified);
+        self.get_latest().into_iter().chain(nearest).chain(relayed).try_for_each(|known| {
             let kind = rules::find_contradiction(&known.head, &new.head);
             kind.map_or(Ok(()), |kind| Err(create_alarm(kind, known, new)))
         })
@@ -61,7 +76,7 @@ impl Chain {
             self.proven.pop_front();
         }
         self.proven.push_back(new.clone());
-        self.unproven.retain(|relayed| relayed.head.height() != new.head.height());
+        self.unproven.retain(|relayed| relayed.get_height() != new.head.height());
         Ok(())
     }
 
@@ -69,9 +84,10 @@ impl Chain {
     pub fn insert_relayed(&mut self, new: &Arc<CertifiedHead>) {
         let height = new.head.height();
         if self.find_proven(height).is_none()
-            && let Err(index) = self.unproven.binary_search_by_key(&height, |it| it.head.height())
+            && let Err(index) = self.unproven.binary_search_by_key(&height, RelayedHead::get_height)
         {
-            self.unproven.insert(index, new.clone());
+            let is_blocking = height > self.get_proven_height();
+            self.unproven.insert(index, RelayedHead { certified: new.clone(), is_blocking });
             if self.unproven.len() > MAX_UNPROVEN_COUNT {
                 self.unproven.remove(1);
             }
@@ -85,11 +101,11 @@ impl Chain {
         new_height: u64,
         proof: &[Hash],
     ) -> Result<(), Alarm> {
-        let index = self.unproven.iter().position(|old| old.head.height() == old_height);
+        let index = self.unproven.iter().position(|old| old.get_height() == old_height);
         if let Some((index, new)) = index.zip(self.find_proven(new_height))
             && old_height <= new_height
         {
-            check_proof(&self.unproven[index], new, proof)?;
+            check_proof(&self.unproven[index].certified, new, proof)?;
             self.unproven.remove(index);
         }
         Ok(())

@@ -122,11 +122,11 @@ impl HeadReceiver {
     }
 
     /// Returns whether a head that came through another region is certified and valid. If it is
-    /// new, its origin will be asked for a proof.
+    /// unknown, its origin will be asked for a proof.
     pub fn admit_relayed(&mut self, certified: &Arc<CertifiedHead>) -> bool {
         let is_admitted = self.admit_head(certified);
         let region = certified.head.region;
-        if is_admitted && region != self.region && self.is_above_recorded(certified) {
+        if is_admitted && region != self.region {
             self.origins[region.index()].chain.insert_relayed(certified);
         }
         is_admitted
@@ -210,7 +210,7 @@ impl HeadReceiver {
         true
     }
 
-    /// Stores `dependencies` if they are genuine and nothing else that `head` reacted to is missing.
+    /// Stores `dependencies` if they are certified and complete for `head`.
     fn admit_dependencies(
         &mut self,
         view: &RegionView,
@@ -223,12 +223,8 @@ impl HeadReceiver {
         let mut cut = self.origins[head.region.index()].dependencies.clone();
         self.recorded.iter().for_each(|recorded| cut.raise(recorded));
         for certified in dependencies {
-            let Head { region, blocks, .. } = certified.head;
-            if region == self.region || region == head.region {
-                return false;
-            }
-            // Lower heads are neither stored nor worth their signature checks.
-            if blocks.size >= cut.get_height(region) && !self.admit_relayed(certified) {
+            let region = certified.head.region;
+            if region == self.region || region == head.region || !self.admit_relayed(certified) {
                 return false;
             }
             cut.raise(certified);

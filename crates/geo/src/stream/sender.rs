@@ -67,7 +67,11 @@ impl StreamSender {
             if self.next_index >= end_index || self.inflight_bytes >= window_bytes {
                 break;
             }
-            let range = self.read_range(end_index, tree_size, store)?;
+            let range = match self.read_range(end_index, tree_size, store) {
+                // Only a deposed or rolled-back receiver asks for a parcel that is resolved.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                result => result?,
+            };
             self.next_index = range.get_end_index();
             self.inflight.push_back((self.next_index, range.get_window_cost()));
             self.inflight_bytes += range.get_window_cost();

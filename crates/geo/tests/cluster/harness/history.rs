@@ -1,0 +1,85 @@
+//! A region's derived files, in memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use zledger_geo::GatewayStore;
+use zledger_merkle::{MemoryTree, prove_consistency, prove_range};
+use zledger_state::{Execution, Ledger, Outbox};
+use zledger_types::{Checkpoint, Hash, RegionId, Stream};
+
+#[derive(Clone, Default)]
+pub struct History(Rc<RefCell<Files>>);
+
+#[derive(Default)]
+struct Files {
+    headers: MemoryTree,
+    streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
+    /// For each peer, the hold parcels below this index are discarded.
+    first_hold_indexes: Vec<u64>,
+    checkpoints: Vec<Checkpoint>,
+}
+
+impl History {
+    /// Discards resolved parcels at once, which is the earliest that a replica may.
+    pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
+        let files = &mut *self.0.borrow_mut();
+        files.headers.push(execution.header_hash);
+        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
+        files.first_hold_indexes = ledger.get_first_unresolved_parcels();
+    }
+}
+
+impl Outbox for History {
+    fn append_parcel(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        parcel: &[u8],
+        leaf: Hash,
+    ) -> io::Result<()> {
+        let streams = &mut self.0.borrow_mut().streams;
+        let (parcels, tree) = streams.entry((peer, stream)).or_default();
+        parcels.push(Bytes::copy_from_slice(parcel));
+        tree.push(leaf);
+        Ok(())
+    }
+
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        GatewayStore::read_parcel(self, peer, stream, index)
+    }
+}
+
+impl GatewayStore for History {
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let files = self.0.borrow();
+        if stream == Stream::Holds && index < files.first_hold_indexes[peer.index()] {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Ok(files.streams[&(peer, stream)].0[index as usize].clone())
+    }
+
+    fn prove_parcels(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        range: Range<u64>,
+        size: u64,
+    ) -> io::Result<Vec<Hash>> {
+        let Ok(proof) = prove_range(&self.0.borrow().streams[&(peer, stream)].1, range, size);
+        Ok(proof)
+    }
+
+    fn prove_consistency(&self, old_height: u64, new_height: u64) -> io::Result<Vec<Hash>> {
+        let Ok(proof) = prove_consistency(&self.0.borrow().headers, old_height, new_height);
+        Ok(proof)
+    }
+
+    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
+        Ok(self.0.borrow().checkpoints[number as usize - 1].clone())
+    }
+}

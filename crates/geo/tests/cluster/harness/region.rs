@@ -1,0 +1,185 @@
+//! One region: its ledger, its log and its leader's gateway.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
+use zledger_state::{Execution, Ledger};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AccountId, Amount, BankId, Block, CertifiedHead, Command, Currency, Cut, Genesis, Head,
+    LinkSettings, Now, RegionId, RegionView, Request, Signer, SupplyChange, Transfer, TransferId,
+};
+
+use super::history::History;
+use super::{NetworkEvent, Random};
+
+pub const OPENING_BALANCE: u64 = 1_000_000_000;
+const BUSY_SEAL_INTERVAL_MS: u64 = 15;
+const IDLE_SEAL_INTERVAL_MS: u64 = 250;
+/// A deposed leader keeps receiving and sending for this long.
+const DEPOSED_LIFETIME_MS: u64 = 1500;
+
+pub fn get_currency() -> Currency {
+    "USD".parse().unwrap()
+}
+
+/// Only account 1 exists.
+pub fn get_account_id(region: usize, number: u64) -> AccountId {
+    AccountId::new(RegionId(region as u8), BankId(region as u16 + 1), number).unwrap()
+}
+
+pub struct Region {
+    pub ledger: Ledger,
+    pub view: Arc<RegionView>,
+    pub gateway: Gateway<History>,
+    pub config: GatewayConfig,
+    pub log: Vec<Block>,
+    /// The head of the last seal, with its dependencies.
+    pub cut: Cut,
+    /// While set, blocks include no deliveries, as under a pacer without budget.
+    pub is_replay_paused: bool,
+    pub pending: Block,
+    history: History,
+    /// The previous leader, and the time at which it stops.
+    deposed: Option<(Gateway<History>, u64)>,
+    sealed_at_ms: u64,
+    has_open_parcels: bool,
+}
+
+impl Region {
+    pub fn new(genesis: Arc<Genesis>, signer: Arc<Signer>, seed: u64, now: Now) -> Self {
+        let (account, currency) = (get_account_id(signer.region.index(), 1), get_currency());
+        let amount = Amount::new(OPENING_BALANCE).unwrap();
+        let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
+        let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
+        let config = GatewayConfig { genesis, signer, settings: LinkSettings::default(), seed };
+        Self::replay_log(config, vec![Block { requests, ..Block::default() }], now)
+    }
+
+    fn replay_log(config: GatewayConfig, log: Vec<Block>, now: Now) -> Self {
+        let mut ledger = Ledger::new(config.genesis.clone(), config.signer.region);
+        let mut history = History::default();
+        for block in &log {
+            let execution = ledger.execute(block, &mut history).unwrap();
+            history.append_block(&ledger, &execution);
+        }
+        let view = Arc::new(ledger.get_view());
+        Self {
+            gateway: Gateway::new(config.clone(), history.clone(), view.clone(), now).unwrap(),
+            cut: Cut::new(view.peers.len()),
+            is_replay_paused: false,
+            pending: Block::default(),
+            deposed: None,
+            sealed_at_ms: 0,
+            has_open_parcels: true,
+            ledger,
+            view,
+            config,
+            log,
+            history,
+        }
+    }
+
+    pub fn restore_backup(&mut self, height: u64, now: Now) {
+        *self = Self::replay_log(self.config.clone(), self.log[..height as usize].to_vec(), now);
+    }
+
+    pub fn submit_transfer(&mut self, transfer: Transfer) {
+        self.pending.requests.push(Request::Transfer(transfer));
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.pending.requests.is_empty()
+            && self.view.peers.iter().all(|peer| peer.resolved_count == peer.sent_count)
+    }
+
+    /// Commits a random prefix of the pending commands, and starts a new gateway.
+    pub fn depose_leader(&mut self, now: Now, random: &mut Random) -> Execution {
+        let commands = &mut self.pending.commands;
+        commands.truncate(random.random_range(0..=commands.len()));
+        let block = Block { commands: std::mem::take(commands), ..Block::default() };
+        let execution = self.execute_block(block);
+        let (config, history) = (self.config.clone(), self.history.clone());
+        let gateway = Gateway::new(config, history, self.view.clone(), now).unwrap();
+        let deposed = std::mem::replace(&mut self.gateway, gateway);
+        self.deposed = Some((deposed, now.monotonic_ms() + DEPOSED_LIFETIME_MS));
+        execution
+    }
+
+    /// Turns the last leader change into a crash.
+    pub fn stop_deposed_leader(&mut self) {
+        self.deposed = None;
+    }
+
+    pub fn handle_event(&mut self, now: Now, peer: RegionId, event: &NetworkEvent) {
+        let deposed = self.deposed.iter_mut().map(|(gateway, _)| gateway);
+        for gateway in deposed.chain([&mut self.gateway]) {
+            match event {
+                NetworkEvent::Connected => gateway.handle_connected(now, peer),
+                NetworkEvent::Disconnected => gateway.handle_disconnected(now, peer),
+                NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
+                NetworkEvent::Message(bytes) => gateway.handle_message(now, peer, bytes.clone()),
+            }
+        }
+    }
+
+    /// Commits what is pending, and seals when it is time.
+    pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
+        let is_included = |command: &mut Command| {
+            !self.is_replay_paused || matches!(command, Command::Control(_))
+        };
+        let commands: Vec<_> = self.pending.commands.extract_if(.., is_included).collect();
+        let requests = std::mem::take(&mut self.pending.requests);
+        self.has_open_parcels |= !requests.is_empty()
+            || commands.iter().any(|command| matches!(command, Command::DeliverHolds(..)));
+        let interval_ms =
+            if self.has_open_parcels { BUSY_SEAL_INTERVAL_MS } else { IDLE_SEAL_INTERVAL_MS };
+        let is_sealed = now.monotonic_ms() - self.sealed_at_ms >= interval_ms;
+        if !is_sealed && requests.is_empty() && commands.is_empty() {
+            return None;
+        }
+        let execution =
+            self.execute_block(Block { time_ms: now.unix_ms, is_sealed, requests, commands });
+        self.gateway.handle_view(now, self.view.clone());
+        if let Some(seal) = &execution.seal {
+            (self.sealed_at_ms, self.has_open_parcels) = (now.monotonic_ms(), false);
+            self.cut = self.view.foreign_heads.clone();
+            self.cut.raise(&self.certify_head(seal.head.clone()));
+            self.gateway.handle_head(now, self.cut.clone());
+        }
+        Some(execution)
+    }
+
+    pub fn certify_head(&self, head: Head) -> Arc<CertifiedHead> {
+        let signatures = vec![self.config.signer.sign(head.compute_hash())];
+        Arc::new(CertifiedHead { head, signatures })
+    }
+
+    /// Queues the leader's proposals, and returns the other outputs. A deposed leader only sends.
+    pub fn poll_output(&mut self, now: Now) -> Vec<GatewayOutput> {
+        let mut outputs = Vec::new();
+        self.deposed.take_if(|(_, end_ms)| now.monotonic_ms() >= *end_ms);
+        if let Some((gateway, _)) = &mut self.deposed {
+            gateway.tick(now);
+            outputs = gateway.poll_output(now).unwrap();
+            outputs.retain(|output| matches!(output, GatewayOutput::Send(..)));
+        }
+        self.gateway.tick(now);
+        for output in self.gateway.poll_output(now).unwrap() {
+            match output {
+                GatewayOutput::Propose(command) => self.pending.commands.push(command),
+                output => outputs.push(output),
+            }
+        }
+        outputs
+    }
+
+    fn execute_block(&mut self, block: Block) -> Execution {
+        let execution = self.ledger.execute(&block, &mut self.history).unwrap();
+        self.history.append_block(&self.ledger, &execution);
+        self.log.push(block);
+        self.view = Arc::new(self.ledger.get_view());
+        execution
+    }
+}
