@@ -4,6 +4,7 @@
 //! own runtime, because the server, the load generator and the one-shot clients need different
 //! thread counts.
 
+mod audit;
 mod bench;
 mod client;
 mod demo;
@@ -37,6 +38,8 @@ enum Command {
     Status(client::status::Arguments),
     /// Print the reconciliation report and check its equations
     Reconcile(client::reconcile::Arguments),
+    /// Verify proofs and receipts
+    Audit(audit::Arguments),
     /// Run a local cluster and inject faults into it
     Dev(dev::Arguments),
     /// Run a scenario, check every answer and report the measurements
@@ -62,6 +65,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Transfer(arguments) => client::transfer::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
+        Command::Audit(arguments) => audit::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Server(arguments) => server::run(arguments),

@@ -1,0 +1,96 @@
+//! The readable form of each type of request.
+
+use std::fmt;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use zledger_api as api;
+use zledger_types::{AccountAction, Currency, Request, SupplyChange};
+
+use crate::AuditError;
+use crate::readable::RegionNames;
+
+/// The fields of a request, other than its id. A reply to a write has none of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<api::AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debit_account: Option<api::AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    credit_account: Option<api::AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<api::Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<api::Currency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deadline: Option<Timestamp>,
+}
+
+impl Content {
+    fn from_amount(currency: Currency, minor_units: impl Into<u128>) -> Self {
+        let amount = Some(currency.format_amount(minor_units).into());
+        Self { amount, currency: Some(currency.code().into()), ..Self::default() }
+    }
+}
+
+/// Each part starts with a space.
+impl fmt::Display for Content {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = [
+            ("of ", self.amount.as_deref()),
+            ("", self.currency.as_deref()),
+            ("for ", self.account.as_deref()),
+            ("from ", self.debit_account.as_deref()),
+            ("to ", self.credit_account.as_deref()),
+        ];
+        (parts.into_iter().filter_map(|(prefix, value)| Some((prefix, value?))))
+            .try_for_each(|(prefix, value)| write!(formatter, " {prefix}{value}"))
+    }
+}
+
+/// Returns the operation's name, the id and the content of `request`.
+pub fn describe_request(
+    names: &RegionNames,
+    request: &Request,
+) -> Result<(&'static str, String, Content), AuditError> {
+    let describe_supply = |operation, change: &SupplyChange| {
+        let account = Some(names.format_account_id(change.account)?);
+        let content = Content { account, ..Content::from_amount(change.currency, change.amount) };
+        Ok((operation, change.id.to_string(), content))
+    };
+    match request {
+        Request::Transfer(transfer) => {
+            let readable = names.convert_transfer(transfer)?;
+            let content = Content {
+                debit_account: Some(readable.debit_account),
+                credit_account: Some(readable.credit_account),
+                reference: readable.reference,
+                deadline: readable.deadline,
+                ..Content::from_amount(transfer.currency, transfer.amount)
+            };
+            Ok(("transfer", transfer.id.to_string(), content))
+        }
+        Request::OpenAccount(id, currency) => {
+            let content = Content { currency: Some(currency.code().into()), ..Content::default() };
+            Ok(("open", names.format_account_id(*id)?.to_string(), content))
+        }
+        Request::ChangeAccount(id, action) => {
+            let operation = match action {
+                AccountAction::Freeze => "freeze",
+                AccountAction::Unfreeze => "unfreeze",
+                AccountAction::Close => "close",
+            };
+            Ok((operation, names.format_account_id(*id)?.to_string(), Content::default()))
+        }
+        Request::Issue(change) => describe_supply("issuance", change),
+        Request::Redeem(change) => describe_supply("redemption", change),
+        Request::IssueBulk(issuance) => {
+            let total: u128 = issuance.items.iter().map(|&(_, amount)| u128::from(amount)).sum();
+            let content = Content::from_amount(issuance.currency, total);
+            Ok(("bulk_issuance", issuance.id.to_string(), content))
+        }
+    }
+}
