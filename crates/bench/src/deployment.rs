@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use zledger_config::ClusterFile;
 use zledger_testbed::relay::LinkConditions;
-use zledger_testbed::{Cluster, ClusterOptions, Controller, LinkOptions, Topology, load_topology};
+use zledger_testbed::{
+    Cluster, ClusterOptions, Controller, LinkOptions, ReplicaExit, Topology, load_topology,
+};
 
 use crate::scenario::{Action, Link, Scenario};
 
@@ -29,6 +31,8 @@ pub(crate) struct Deployment {
     pub controller: Option<Controller>,
     /// Whether the ledger is empty.
     pub is_new: bool,
+    /// The replica exits of an existing cluster that precede the run.
+    pub earlier_exits: Vec<ReplicaExit>,
     _cluster: Option<Cluster>,
     _temporary_directory: Option<TempDir>,
 }
@@ -72,6 +76,7 @@ impl Deployment {
             cluster_file: cluster.get_cluster_file().clone(),
             controller: Some(cluster.get_controller()),
             is_new,
+            earlier_exits: Vec::new(),
             _cluster: Some(cluster),
             _temporary_directory: None,
         })
@@ -83,11 +88,13 @@ impl Deployment {
             .with_context(|| format!("the scenario does not fit {}", path.display()))?;
         let directory = std::path::absolute(path)?.with_file_name("");
         let controller = Controller::new(&directory);
-        let controller = controller.get_status().await.is_ok().then_some(controller);
+        let status = controller.get_status().await.ok();
+        let earlier_exits = status.iter().flat_map(|status| status.list_exits()).cloned().collect();
+        let controller = status.map(|_| controller);
         if let Some(controller) = &controller {
             reset_links(controller, scenario).await?;
         } else if let Some(step) = scenario.steps.iter().find(|step| step.action.is_fault()) {
-            anyhow::bail!(
+            bail!(
                 "action {:?} needs a cluster that `zledger dev up` runs in {}",
                 step.name,
                 directory.display()
@@ -97,6 +104,7 @@ impl Deployment {
             cluster_file,
             controller,
             is_new: false,
+            earlier_exits,
             _cluster: None,
             _temporary_directory: None,
         })

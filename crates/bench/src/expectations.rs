@@ -120,6 +120,7 @@ mod tests {
             last_sample: sample,
             gap_origin: 0,
             last_heal_at: 0,
+            next_disruption_at: None,
             oscillating_links: [(0, 1), (1, 0)].into(),
             alarms: Vec::new(),
         };

@@ -27,6 +27,8 @@ pub struct Phase {
     /// Where the search for a commit gap starts: before any fault that directly precedes the step.
     pub gap_origin: Timestamp,
     pub last_heal_at: Timestamp,
+    /// When a later step first cut a link or stopped a replica.
+    pub next_disruption_at: Option<Timestamp>,
     /// Source and destination regions.
     pub oscillating_links: BTreeSet<(usize, usize)>,
     /// The alarms raised up to the end of the step.
@@ -134,7 +136,7 @@ impl RegionMeter<'_> {
     fn measure_phase(&self, phase: &Phase, baseline_p99_ms: f64) -> RegionReport {
         let mut report = RegionReport::default();
         self.measure_local_latency(&phase.get_interval(), baseline_p99_ms, &mut report);
-        self.measure_finality(&phase.get_interval(), &mut report);
+        self.measure_finality(phase, &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
         let gap =
@@ -194,12 +196,15 @@ impl RegionMeter<'_> {
         report.hot_account_p99_ms = hot.get_quantile_ms(0.99);
     }
 
-    fn measure_finality(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {
+    /// A transfer that a later step's fault catches in flight counts with its age at that fault.
+    fn measure_finality(&self, phase: &Phase, report: &mut RegionReport) {
         let mut latencies = Latencies::new();
-        let samples = self.recording.finality_samples.iter();
-        samples
-            .filter(|sample| interval.contains(&sample.scheduled_at))
-            .for_each(|sample| latencies.record(sample.microseconds));
+        let cutoff = phase.next_disruption_at.unwrap_or(Timestamp::MAX);
+        for sample in &self.recording.finality_samples {
+            if phase.get_interval().contains(&sample.scheduled_at) {
+                latencies.record(sample.microseconds.min(cutoff - sample.scheduled_at));
+            }
+        }
         report.cross_region_final_p50_ms = latencies.get_quantile_ms(0.5);
         report.cross_region_final_p99_ms = latencies.get_quantile_ms(0.99);
     }
@@ -323,6 +328,7 @@ mod tests {
             last_sample: build_sample(10 * SECOND),
             gap_origin: 0,
             last_heal_at: 0,
+            next_disruption_at: None,
             oscillating_links: BTreeSet::new(),
             alarms: Vec::new(),
         };

@@ -66,7 +66,7 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     let mut runner = Runner::new(&context, deployment.controller.clone(), options.progress)?;
     let result = tokio::select! {
         result = runner.run(deployment.is_new) => result,
-        Err(error) = watch_for_exits(deployment.controller.as_ref()) => Err(error),
+        Err(error) = watch_for_exits(&deployment) => Err(error),
     };
     let record = runner.finish(result).await;
     drop(deployment);
@@ -76,16 +76,16 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
 }
 
 /// Fails with the log of the first replica that exits by itself.
-async fn watch_for_exits(controller: Option<&Controller>) -> Result<Infallible> {
-    let Some(controller) = controller else { return std::future::pending().await };
-    let earlier_exits: Vec<_> = controller.get_status().await?.list_exits().cloned().collect();
+async fn watch_for_exits(deployment: &Deployment) -> Result<Infallible> {
+    let Some(controller) = &deployment.controller else { return std::future::pending().await };
     loop {
-        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        let status = controller.get_status().await?;
         if let Some(exit) =
-            controller.get_status().await?.list_exits().find(|exit| !earlier_exits.contains(exit))
+            status.list_exits().find(|exit| !deployment.earlier_exits.contains(exit))
         {
             bail!("{exit}");
         }
+        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
     }
 }
 

@@ -29,7 +29,7 @@ const MAX_SECONDS: f64 = 1e7;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
-    /// Seed of the workload and of the link emulation.
+    /// Seed of the workload.
     #[serde(default)]
     pub seed: u64,
     /// Region names.

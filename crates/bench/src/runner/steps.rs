@@ -25,6 +25,13 @@ impl Runner {
             let stage = self.progress.start_stage(&describe_step(step, index, steps.len()));
             let first_sample = self.monitor.get_sample();
             let gap_origin = *gap_start.get_or_insert(first_sample.time);
+            let stops_replica =
+                matches!(step.action, Action::Kill(_) | Action::Pause(_) | Action::Isolate(_));
+            if stops_replica || matches!(step.action, Action::Cut(_)) {
+                for phase in &mut self.record.phases {
+                    phase.next_disruption_at.get_or_insert(first_sample.time);
+                }
+            }
             let mut oscillating_links = self.links.list_oscillating(&context.scenario);
             let result = self.perform_action(&step.action, &stage).await;
             result.with_context(|| format!("step {} ({}) failed", index + 1, step.name))?;
@@ -35,11 +42,12 @@ impl Runner {
                 last_sample: self.monitor.get_sample(),
                 gap_origin,
                 last_heal_at: self.drains.last_heal_at,
+                next_disruption_at: None,
                 oscillating_links,
                 alarms: self.monitor.list_alarms(),
             });
             // A commit gap that these faults open belongs to the step that follows them.
-            if !matches!(step.action, Action::Kill(_) | Action::Pause(_) | Action::Isolate(_)) {
+            if !stops_replica {
                 gap_start = None;
             }
         }

@@ -4,6 +4,7 @@
 //! Tests poll for conditions under a generous timeout and assert nothing about speed.
 
 mod amounts;
+mod bench_command;
 mod checkpoints;
 mod dev_command;
 mod failover;
