@@ -178,7 +178,7 @@ fn verify_proof(
         proof.root,
         checkpoint.root
     );
-    // AUDIT
+    zledger_audit::verify_proof_document(proof, checkpoint.root.parse()?)?;
     compare_proof(layout, sample)
 }
 

@@ -8,12 +8,12 @@ use zledger_client::api;
 
 use crate::accounts::{AccountKind, AccountLayout};
 use crate::context::{Context, LIVE_TIMEOUT};
-use crate::history::{RegionHistory, Timestamp, TransferRecord, to_seconds};
+use crate::history::{ChunkedList, RegionHistory, Timestamp, TransferRecord, to_seconds};
 use crate::monitor::{LinkCounters, Sample};
 use crate::parallel::map_regions;
 use crate::report::{PhaseReport, RegionReport, TimelinePoint};
 use crate::scenario::StepExpectations;
-use crate::session::Recording;
+use crate::session::{Recording, TimedSample};
 
 const SECOND: Timestamp = 1_000_000;
 const WINDOW_SECONDS: usize = 5;
@@ -136,7 +136,7 @@ impl RegionMeter<'_> {
     fn measure_phase(&self, phase: &Phase, baseline_p99_ms: f64) -> RegionReport {
         let mut report = RegionReport::default();
         self.measure_local_latency(&phase.get_interval(), baseline_p99_ms, &mut report);
-        self.measure_finality(phase, &mut report);
+        self.measure_samples(phase, &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
         let gap =
@@ -196,17 +196,22 @@ impl RegionMeter<'_> {
         report.hot_account_p99_ms = hot.get_quantile_ms(0.99);
     }
 
-    /// A transfer that a later step's fault catches in flight counts with its age at that fault.
-    fn measure_finality(&self, phase: &Phase, report: &mut RegionReport) {
-        let mut latencies = Latencies::new();
-        let cutoff = phase.next_disruption_at.unwrap_or(Timestamp::MAX);
-        for sample in &self.recording.finality_samples {
-            if phase.get_interval().contains(&sample.scheduled_at) {
-                latencies.record(sample.microseconds.min(cutoff - sample.scheduled_at));
+    fn measure_samples(&self, phase: &Phase, report: &mut RegionReport) {
+        let collect_latencies = |samples: &ChunkedList<TimedSample>, cutoff: Timestamp| {
+            let mut latencies = Latencies::new();
+            for sample in samples.iter() {
+                if phase.get_interval().contains(&sample.scheduled_at) {
+                    latencies.record(sample.microseconds.min(cutoff - sample.scheduled_at));
+                }
             }
-        }
-        report.cross_region_final_p50_ms = latencies.get_quantile_ms(0.5);
-        report.cross_region_final_p99_ms = latencies.get_quantile_ms(0.99);
+            (latencies.get_quantile_ms(0.5), latencies.get_quantile_ms(0.99))
+        };
+        // A transfer that a later step's fault catches in flight counts with its age at that fault.
+        let cutoff = phase.next_disruption_at.unwrap_or(Timestamp::MAX);
+        (report.cross_region_final_p50_ms, report.cross_region_final_p99_ms) =
+            collect_latencies(&self.recording.finality_samples, cutoff);
+        (report.send_delay_p50_ms, report.send_delay_p99_ms) =
+            collect_latencies(&self.recording.send_delays, Timestamp::MAX);
     }
 
     fn measure_throughput(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {

@@ -86,6 +86,11 @@ pub struct RegionReport {
     pub cross_region_final_p50_ms: f64,
     /// 99th percentile of the same.
     pub cross_region_final_p99_ms: f64,
+    /// Median delay from a scheduled arrival until the generator began to send the request. It is
+    /// the generator's own part of every latency.
+    pub send_delay_p50_ms: f64,
+    /// 99th percentile of the same.
+    pub send_delay_p99_ms: f64,
     /// The longest interval without an acknowledgement.
     pub max_commit_gap_ms: f64,
     /// Transfers that timed out or were refused.

@@ -18,14 +18,14 @@ use crate::documents::{
 };
 use crate::evidence::{Evidence, ProofSample};
 use crate::history::{
-    AccountRead, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer,
+    AccountRead, ChunkedList, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer,
     TransferRecord,
 };
 use crate::report::RequestErrors;
 
-/// The time from a cross-region transfer's scheduled arrival until a poll showed it final.
+/// The time from a request's scheduled arrival until some later event.
 #[derive(Clone, Copy, Debug)]
-pub struct FinalitySample {
+pub struct TimedSample {
     pub scheduled_at: Timestamp,
     pub microseconds: u64,
 }
@@ -35,7 +35,10 @@ pub struct FinalitySample {
 pub struct Recording {
     pub history: RegionHistory,
     pub evidence: Evidence,
-    pub finality_samples: Vec<FinalitySample>,
+    /// Until a poll showed a cross-region transfer final.
+    pub finality_samples: ChunkedList<TimedSample>,
+    /// Until the generator began to send the request.
+    pub send_delays: ChunkedList<TimedSample>,
     /// Replies that are wrong by themselves.
     pub violations: Violations,
     /// Requests without an answer, by kind of request.
@@ -46,7 +49,8 @@ impl Recording {
     pub fn merge(&mut self, other: Self) {
         self.history.merge(other.history);
         self.evidence.merge(other.evidence);
-        self.finality_samples.extend(other.finality_samples);
+        self.finality_samples.append(other.finality_samples);
+        self.send_delays.append(other.send_delays);
         self.violations.merge(other.violations);
         for (kind, errors) in other.errors {
             self.errors.entry(kind).or_default().merge(errors);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::history::{Outcome, Status, Timestamp, Transfer};
-use crate::session::{FinalitySample, Session};
+use crate::session::{Session, TimedSample};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_SAMPLE_INTERVAL: Timestamp = 5000;
@@ -123,6 +123,6 @@ impl FinalityProbe {
 
 fn record_sample(session: &Session, pending: &Pending, final_at: Timestamp) {
     let scheduled_at = pending.scheduled_at;
-    let sample = FinalitySample { scheduled_at, microseconds: final_at - scheduled_at };
+    let sample = TimedSample { scheduled_at, microseconds: final_at - scheduled_at };
     session.recording.lock().finality_samples.push(sample);
 }

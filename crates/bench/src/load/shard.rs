@@ -14,7 +14,7 @@ use super::pacer::Pacer;
 use crate::context::{Context, Traffic};
 use crate::history::{Outcome, Timestamp, Transfer};
 use crate::scenario::Load;
-use crate::session::{Recording, Session};
+use crate::session::{Recording, Session, TimedSample};
 use crate::workload::Workload;
 
 /// Status and proof reads choose among this many recently acknowledged transfers.
@@ -66,6 +66,8 @@ impl Shard {
         retry_delay: Duration,
         scheduled_at: Timestamp,
     ) {
+        let microseconds = self.session.context.clock.read_time().saturating_sub(scheduled_at);
+        self.session.recording.lock().send_delays.push(TimedSample { scheduled_at, microseconds });
         if !duplicates.is_empty() {
             tokio::spawn(self.clone().send_duplicates(duplicates, retry_delay));
         }
