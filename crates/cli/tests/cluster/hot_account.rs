@@ -1,11 +1,13 @@
 //! Concurrent credits, replayed credits and debits on one account.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use zledger_client::api::OutcomeStatus::{Held, Settled};
-use zledger_client::api::{AccountId, ReceiptMode};
+use zledger_client::api::{AccountId, Outcome, ReceiptMode, TransferRequest, Uuid};
 
 use crate::support::{TestCluster, assert_outcome, build_transfer, wait_until};
 
@@ -15,6 +17,7 @@ const PAYER_COUNT: u64 = 10_000;
 const BUFFERED_COUNT: u64 = 5000;
 const PAYOUT_COUNT: u64 = 100;
 const CONCURRENT_REQUEST_COUNT: usize = 64;
+const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 
 #[tokio::test]
 async fn hot_account_loses_no_update_during_a_replay() {
@@ -51,21 +54,38 @@ async fn hot_account_loses_no_update_during_a_replay() {
         requests.extend(group.iter().map(|payer| build_transfer(payer, HOT_ACCOUNT, 1)));
         requests.push(build_transfer(HOT_ACCOUNT, "sg:2:2", 1));
     }
-    // The local traffic starts with the replay, so that the two overlap.
     cluster.controller.heal(None, false).await.unwrap();
-    wait_until("the replay has started", async || {
-        cluster.get_link("sg", "fra").await.received_count > 0
-    })
-    .await;
-    let calls = stream::iter(&requests).map(|request| cluster.send_transfer(request));
-    let outcomes: Vec<_> = calls.buffer_unordered(CONCURRENT_REQUEST_COUNT).collect().await;
+    let outcomes = send_during_replay(&cluster, &requests).await;
 
     outcomes.iter().for_each(|outcome| assert_outcome(outcome, Settled, None));
     let positions: BTreeSet<_> =
         outcomes.iter().map(|outcome| (outcome.position.height, outcome.position.index)).collect();
     assert_eq!(positions.len(), requests.len());
-    wait_until("the backlog is final", async || cluster.get_balances(REMOTE_PAYER).await == (0, 0))
-        .await;
     assert_eq!(cluster.get_balances(HOT_ACCOUNT).await, (15_550, 0));
     cluster.check_invariants().await;
+}
+
+/// Sends `requests` concurrently, and waits until the backlog is final. The replay itself is brief,
+/// so until it has ended the requests are spaced out, and it lands among them.
+async fn send_during_replay(
+    cluster: &TestCluster,
+    requests: &[TransferRequest],
+) -> Vec<Outcome<Uuid>> {
+    let is_backlog_final = Cell::new(false);
+    let wait_for_backlog = async {
+        wait_until("the backlog is final", async || {
+            cluster.get_balances(REMOTE_PAYER).await == (0, 0)
+        })
+        .await;
+        is_backlog_final.set(true);
+    };
+    let delay_request = async |request| {
+        if !is_backlog_final.get() {
+            tokio::time::sleep(REQUEST_INTERVAL).await;
+        }
+        request
+    };
+    let calls =
+        stream::iter(requests).then(delay_request).map(|request| cluster.send_transfer(request));
+    tokio::join!(calls.buffer_unordered(CONCURRENT_REQUEST_COUNT).collect(), wait_for_backlog).0
 }
