@@ -2,13 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_types::AccountChanges;
 
 use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
 
 /// The memory that a buffered delta uses apart from its pages.
 const DELTA_OVERHEAD_BYTES: usize = 128;
+/// Leaves room for the envelope in a message of 1 MiB.
+const MAX_DELTA_BYTES: usize = 1_000_000;
+/// Larger changes are unlikely to fit in [`MAX_DELTA_BYTES`], and are not even encoded.
+const MAX_DELTA_ACCOUNTS: usize = 131_072;
 
 /// The values at `height` of the accounts that changed after `since_height`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +25,17 @@ pub struct Delta {
 }
 
 impl Delta {
+    /// Returns `None` if `changes` does not fit in one message.
+    pub fn encode(changes: Arc<AccountChanges>) -> Option<Self> {
+        if changes.accounts.len() > MAX_DELTA_ACCOUNTS {
+            return None;
+        }
+        let AccountChanges { previous_height, height, accounts } = Arc::unwrap_or_clone(changes);
+        let delta =
+            Self { since_height: previous_height, height, accounts: Chunk::encode(accounts) };
+        (delta.get_byte_count() <= MAX_DELTA_BYTES).then_some(delta)
+    }
+
     pub fn get_byte_count(&self) -> usize {
         DELTA_OVERHEAD_BYTES + self.accounts.get_byte_count()
     }
@@ -53,20 +70,14 @@ impl ChangeBuffer {
         self.iter_after(since_height).next().is_some_and(|delta| delta.since_height <= since_height)
     }
 
-    /// Returns the end of the gap that starts at `since_height`, or `max_height` if that is lower.
-    pub fn get_gap_end(&self, since_height: u64, max_height: u64) -> u64 {
-        let next = self.iter_after(since_height).next();
-        next.map_or(max_height, |delta| delta.since_height.min(max_height))
-    }
-
     /// Returns consecutive deltas from `since_height` up to `max_height` or a gap. Together they
-    /// are no larger than one chunk can be.
+    /// fit in one message.
     pub fn get_chain(&self, since_height: u64, max_height: u64) -> Vec<&Delta> {
         let (mut height, mut weight) = (since_height, 0);
         let mut chain = Vec::new();
         for delta in self.iter_after(since_height) {
             weight += delta.accounts.get_account_count().max(1);
-            let is_full = weight > MAX_CHUNK_ACCOUNTS;
+            let is_full = weight > MAX_CHUNK_ACCOUNTS && !chain.is_empty();
             if is_full || delta.since_height > height || delta.height > max_height {
                 break;
             }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zledger_types::{Account, AccountId, AccountStatus};
 
-/// The largest number of accounts in a [`Chunk`], which then encodes to less than 1 MiB.
+/// A [`Chunk`] of this many accounts encodes to less than 1 MiB, whatever their values.
 pub const MAX_CHUNK_ACCOUNTS: usize = 32_768;
 /// The largest number of accounts in a [`Page`].
 const MAX_PAGE_ACCOUNTS: usize = 512;

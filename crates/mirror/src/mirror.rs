@@ -11,7 +11,6 @@ use zledger_types::{Account, AccountChanges, Control, Genesis, Lane, Now, Region
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, MAX_CONTROL_LANE_BYTES};
 use crate::message::{Message, Outbox, RegionMessage};
@@ -135,13 +134,11 @@ impl Mirror {
 
     /// Call at every seal, on every replica.
     pub fn handle_changes(&mut self, _now: Now, changes: Arc<AccountChanges>) {
-        // A larger change leaves a gap in the buffer, which a scan covers.
-        if !self.has_origins() || changes.accounts.len() > MAX_CHUNK_ACCOUNTS {
+        if !self.has_origins() {
             return;
         }
-        let (since_height, height) = (changes.previous_height, changes.height);
-        let accounts = Chunk::encode(Arc::unwrap_or_clone(changes).accounts);
-        let delta = Delta { since_height, height, accounts };
+        // Changes that are too large leave a gap in the buffer, which a scan covers.
+        let Some(delta) = Delta::encode(changes) else { return };
         if self.leader.is_some() && delta.get_byte_count() <= MAX_CONTROL_LANE_BYTES {
             for region in self.config.iter_origins() {
                 let message = RegionMessage::Push(delta.clone());

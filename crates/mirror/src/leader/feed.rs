@@ -124,8 +124,8 @@ impl Feed {
         }
         self.next_deferred_pull_at_ms = now_ms + DEFERRED_PULL_INTERVAL_MS;
         let is_retry = gap.pulled_at_ms.replace(now_ms).is_some();
-        let buffer = &context.buffers[origin.index()];
-        let max_height = buffer.get_gap_end(since_height, head.accounts_height);
+        // Pulling past the end of this gap fills later gaps in the same round trip.
+        let max_height = head.accounts_height;
         for region in context.config.iter_origins().filter(|&region| is_retry || region == origin) {
             let message = RegionMessage::Pull { origin, since_height, max_height };
             context.outbox.send_to_region(region, Lane::Control, message);

@@ -97,6 +97,11 @@ impl Merge {
     pub fn is_finished(&self) -> bool {
         self.heap.is_empty()
     }
+
+    /// Releases the input layers, so that their files can be removed.
+    pub fn into_output(self) -> (MergePlan, LayerWriter) {
+        (self.plan, self.writer)
+    }
 }
 
 /// A position in one run. It ends early at a damaged page, and marks the layer.

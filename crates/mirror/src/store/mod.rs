@@ -192,11 +192,16 @@ impl Store {
             merge.writer.append(&chunk)?;
         }
         self.discard_damaged_layers();
-        if let Some(Merge { plan, writer, .. }) = self.merge.take_if(|merge| merge.is_finished()) {
+        let finished = self.merge.take_if(|merge| merge.is_finished());
+        if let Some((plan, writer)) = finished.map(Merge::into_output) {
             let layers = &mut self.contents.layers[plan.origin];
             let merged = writer.finish(layers[plan.layers.end - 1].height())?;
-            layers.splice(plan.layers, [Arc::new(merged)]);
+            layers.splice(plan.layers.clone(), [Arc::new(merged)]);
             self.is_dirty = true;
+            // The inputs occupy the disk until the next commit.
+            if plan.is_large() {
+                self.commit()?;
+            }
         }
         Ok(true)
     }
