@@ -54,7 +54,7 @@ impl<P: Ports> Replica<P> {
     /// Loads the latest snapshot. The actors then execute the rest of the log.
     pub fn open(config: ReplicaConfig, ports: P) -> io::Result<Self> {
         let identity = Identity::load(&*config.disk, &config.signer)?;
-        let (writer, log) = Log::open(config.disk.clone(), config.settings.log.clone())?;
+        let (writer, log) = Log::open(config.disk.clone(), config.settings.log)?;
         let (ledger, files, index) =
             load_derived(&config, log.get_last_index()).or_else(|error| {
                 tracing::warn!(%error, "the derived data is damaged; rebuilding it from the log");
@@ -143,8 +143,7 @@ fn load_derived(config: &ReplicaConfig, last_index: u64) -> io::Result<(Ledger, 
             (lengths, Ledger::load_snapshot(genesis.clone(), read_chunk)?)
         }
     };
-    let index =
-        Index::open(disk.clone(), &format!("{DERIVED_PREFIX}ids"), config.settings.index.clone())?;
+    let index = Index::open(disk.clone(), &format!("{DERIVED_PREFIX}ids"), config.settings.index)?;
     let (height, index_height) = (ledger.height(), index.get_durable_height());
     if height > index_height.min(last_index) {
         return Err(io::Error::other(format!(
