@@ -205,3 +205,6 @@ fn compare_proof(layout: &AccountLayout, sample: &ProofSample) -> Result<()> {
     ensure!(is_match, "the proof has steps {kinds:?}, expected {expected:?}");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

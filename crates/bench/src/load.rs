@@ -1,13 +1,13 @@
 //! The load generator.
 //!
 //! A region's load is split over *shards*: independent Poisson processes whose sum is the load.
-//! A shard has a thread that owns its connections and its record, and a pacing thread that releases
-//! each request at its scheduled time. Shards share nothing with each other or with the runner, so
-//! a backlog step or a large reply elsewhere cannot delay a request.
+//! A shard is one thread that owns its timer, its connections and its record. It shares no lock or
+//! queue with other shards or with the runner, so a backlog step cannot delay its requests.
 
 mod finality;
 mod pacer;
 mod shard;
+mod timer;
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use crate::parallel::count_cores;
 use crate::scenario::{Load, Rate};
 use crate::session::Recording;
 
-/// The request rate at which a shard's thread is about a quarter busy.
+/// The request rate at which a shard's thread is about half busy.
 const REQUESTS_PER_SECOND_PER_SHARD: f64 = 6000.0;
 /// The cost of one batch item, relative to that of a request.
 const ITEM_COST: f64 = 0.03;
@@ -31,7 +31,7 @@ pub struct LoadGenerator {
     /// By region. Closing a channel stops its shards.
     loads: Vec<watch::Sender<Load>>,
     /// The region and the eventual record of each shard.
-    shards: Vec<(usize, oneshot::Receiver<Recording>)>,
+    shards: Vec<(usize, oneshot::Receiver<Result<Recording>>)>,
 }
 
 impl LoadGenerator {
@@ -71,7 +71,7 @@ impl LoadGenerator {
         while let Some((region, recording)) = self.shards.last_mut() {
             let (region, recording) = (*region, recording.await);
             self.shards.pop();
-            recordings[region].merge(recording.context("a thread of the load panicked")?);
+            recordings[region].merge(recording.context("a thread of the load panicked")??);
         }
         Ok(())
     }

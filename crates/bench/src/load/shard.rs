@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -38,7 +38,7 @@ pub fn start_shard(
     index: usize,
     shard_count: usize,
     loads: watch::Receiver<Load>,
-) -> Result<oneshot::Receiver<Recording>> {
+) -> Result<oneshot::Receiver<Result<Recording>>> {
     let shard = Arc::new(Shard {
         session: Session::new(context, region, Traffic::Live)?,
         loads,
@@ -46,13 +46,12 @@ pub fn start_shard(
         finality_probe: (index == 0).then(|| FinalityProbe::new(context.layout.get_region_count())),
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let pacer = Pacer::new(shard.clone(), runtime.handle().clone(), shard_count);
-    let name = format!("{}-{index}", context.get_region_name(region));
-    thread::Builder::new().name(format!("pacer-{name}")).spawn(move || pacer.run())?;
+    let pacer = Pacer::new(shard.clone(), shard_count);
+    let name = format!("load-{}-{index}", context.get_region_name(region));
     let (sender, receiver) = oneshot::channel();
-    thread::Builder::new().name(format!("load-{name}")).spawn(move || {
+    thread::Builder::new().name(name).spawn(move || {
         // A closed receiver means that the run was cancelled.
-        let _ = sender.send(runtime.block_on(shard.run()));
+        let _ = sender.send(runtime.block_on(shard.run(pacer)));
     })?;
     Ok(receiver)
 }
@@ -83,10 +82,10 @@ impl Shard {
         recent.push_front((batch[0], outcomes[0]));
     }
 
-    /// Returns a recently acknowledged transfer, selected by `random`.
-    pub fn select_recent_transfer(&self, random: usize) -> Option<(Transfer, Outcome)> {
+    /// Returns a recently acknowledged transfer, if there is one.
+    pub fn draw_recent_transfer(&self, workload: &mut Workload) -> Option<(Transfer, Outcome)> {
         let recent = self.recent_transfers.lock();
-        Some(recent[random.checked_rem(recent.len())?])
+        (!recent.is_empty()).then(|| recent[workload.draw_index(recent.len())])
     }
 
     /// Keeps one request in flight until `loads` changes.
@@ -112,15 +111,16 @@ impl Shard {
         let _ = self.session.resend_transfers(&duplicates).await;
     }
 
-    async fn run(self: Arc<Self>) -> Recording {
+    async fn run(self: Arc<Self>, pacer: Pacer) -> Result<Recording> {
+        let pacing = tokio::spawn(pacer.run());
         if let Some(probe) = &self.finality_probe {
             probe.poll_transfers(&self.session, || self.loads.has_changed().is_err()).await;
         }
-        self.wait_until_stopped().await;
+        pacing.await?.context("the timer of the load failed")?;
         while Arc::strong_count(&self) > 1 {
             tokio::time::sleep(IDLE_POLL_INTERVAL).await;
         }
-        self.session.take_recording()
+        Ok(self.session.take_recording())
     }
 
     async fn wait_until_stopped(&self) {
