@@ -114,7 +114,7 @@ pub struct Balance {
     pub held: i64,
 }
 
-/// A successful read of an account.
+/// An answered read of an account.
 #[derive(Clone, Copy, Debug)]
 pub struct AccountRead {
     pub account: Account,
@@ -124,7 +124,7 @@ pub struct AccountRead {
     pub balance: Option<Balance>,
 }
 
-/// A successful read of another region's account.
+/// An answered read of another region's account.
 #[derive(Clone, Copy, Debug)]
 pub struct RemoteRead {
     pub read: AccountRead,

@@ -102,7 +102,9 @@ fn check_checkpoint_numbers(
     history: &RegionHistory,
     violations: &mut Violations,
 ) {
-    let mut by_invocation: Vec<_> = history.remote_reads.iter().collect();
+    // A read that found no account has no recorded checkpoint, and fails the check of its balance.
+    let found = history.remote_reads.iter().filter(|remote| remote.read.balance.is_some());
+    let mut by_invocation: Vec<_> = found.collect();
     let mut by_completion = by_invocation.clone();
     by_invocation.sort_unstable_by_key(|remote| remote.read.invoked_at);
     by_completion.sort_unstable_by_key(|remote| remote.read.completed_at);
