@@ -1,0 +1,7 @@
+//! Tests of the state machine through its public interface.
+
+mod channel;
+mod model;
+mod region;
+mod rules;
+mod snapshot;
