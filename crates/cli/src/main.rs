@@ -9,6 +9,7 @@ mod bench;
 mod client;
 mod demo;
 mod dev;
+mod init;
 mod server;
 
 use std::process::ExitCode;
@@ -44,6 +45,8 @@ enum Command {
     Dev(dev::Arguments),
     /// Run a scenario, check every answer and report the measurements
     Bench(bench::Arguments),
+    /// Create the configuration and keys of a ledger on real hosts
+    Init(init::Arguments),
     /// Run one replica
     Server(server::Arguments),
 }
@@ -68,6 +71,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
+        Command::Init(arguments) => init::run(arguments),
         Command::Server(arguments) => server::run(arguments),
     }
 }

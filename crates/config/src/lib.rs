@@ -6,21 +6,26 @@
 
 mod authority;
 mod cluster_file;
+mod deployment;
 mod error;
 mod files;
 mod identity;
 mod keys;
+pub mod layout;
+mod provision;
 mod server_config;
 mod tls;
 
 pub use authority::CertificateAuthority;
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
+pub use deployment::initialize_deployment;
 pub use error::ConfigError;
 pub use files::{Access, write_file, write_json};
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,
 };
 pub use keys::{generate_signing_key, load_signing_key, load_trust_root, save_signing_key};
+pub use provision::{NewLedger, NewRegion};
 pub use server_config::{
     DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
 };

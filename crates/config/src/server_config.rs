@@ -47,8 +47,8 @@ pub struct ServerConfig {
     /// The UDP address on which the replica accepts other regions.
     pub wan_address: SocketAddr,
     /// The number of network threads. The default is one for each core.
-    #[serde(default = "get_core_count")]
-    pub worker_threads: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub worker_threads: Option<usize>,
     /// The shortest time without a leader after which the replica starts an election.
     #[serde(default = "get_default_election_timeout_ms")]
     pub election_timeout_ms: u64,
@@ -135,6 +135,12 @@ impl ServerConfig {
         tls::load_server_tls(&self.ca_certificate, &self.get_credential())
     }
 
+    /// Returns [`Self::worker_threads`], or else the number of cores of this machine.
+    pub fn get_worker_threads(&self) -> usize {
+        self.worker_threads
+            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
     fn get_credential(&self) -> Credential {
         Credential { certificate: self.certificate.clone(), key: self.key.clone() }
     }
@@ -147,7 +153,7 @@ impl ServerConfig {
                 self.peers.len()
             ));
         }
-        if self.worker_threads == 0 {
+        if self.worker_threads == Some(0) {
             return Err("worker_threads is 0, expected at least 1".to_owned());
         }
         if self.election_timeout_ms < MIN_ELECTION_TIMEOUT_MS {
@@ -196,10 +202,6 @@ impl ServerConfig {
         }
         Ok(())
     }
-}
-
-fn get_core_count() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn get_default_election_timeout_ms() -> u64 {

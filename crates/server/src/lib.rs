@@ -44,7 +44,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     let disk = open_disk(config)?;
     let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &signer)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.worker_threads)
+        .worker_threads(config.get_worker_threads())
         .thread_name("network")
         .enable_all()
         .build()?;

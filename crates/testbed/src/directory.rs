@@ -7,17 +7,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use zledger_config::layout::{
+    CA_CERTIFICATE_FILE, CA_KEY_FILE, CREDENTIALS_DIRECTORY, REPLICAS_DIRECTORY, ReplicaFiles,
+    TRUST_ROOT_FILE, get_replica_directory,
+};
 use zledger_config::{Access, ClusterFile, Credential};
 
 use crate::disk::{self, DirectoryLock};
 use crate::options::{ReplicaName, Topology};
 
-pub(crate) const TRUST_ROOT_FILE: &str = "trust-root.json";
-pub(crate) const CA_CERTIFICATE_FILE: &str = "ca.pem";
-pub(crate) const CA_KEY_FILE: &str = "ca.key";
 pub(crate) const ENDPOINTS_FILE: &str = "endpoints.env";
-const CREDENTIALS_DIRECTORY: &str = "credentials";
-const REPLICAS_DIRECTORY: &str = "replicas";
 const CREATION_MARKER_FILE: &str = ".creating";
 
 /// Returns the topology of the cluster in `directory`, or `None` if none has been created there.
@@ -91,15 +90,6 @@ impl ClusterDirectory {
     }
 }
 
-/// Returns the paths of the client credential called `name`, for a cluster in `root`.
-pub(crate) fn get_client_credential(root: &Path, name: &str) -> Credential {
-    let directory = root.join(CREDENTIALS_DIRECTORY);
-    Credential {
-        certificate: directory.join(format!("{name}.pem")),
-        key: directory.join(format!("{name}.key")),
-    }
-}
-
 /// The files of one replica.
 pub(crate) struct ReplicaPaths {
     pub(crate) config: PathBuf,
@@ -116,19 +106,17 @@ impl ReplicaPaths {
 
     /// Returns the paths of `replica` for a cluster in `root`.
     pub(crate) fn new(root: &Path, replica: &ReplicaName) -> Self {
-        Self::from_directory(&root.join(REPLICAS_DIRECTORY).join(replica.to_string()))
+        Self::from_directory(&get_replica_directory(root, &replica.region, replica.index))
     }
 
     /// Returns the paths of the replica whose own directory is `directory`.
     pub(crate) fn from_directory(directory: &Path) -> Self {
+        let ReplicaFiles { config, credential, signing_key } = ReplicaFiles::new(directory);
         Self {
-            config: directory.join("server.toml"),
+            config,
             log: directory.join("server.log"),
-            credential: Credential {
-                certificate: directory.join("tls.pem"),
-                key: directory.join("tls.key"),
-            },
-            signing_key: directory.join("signing.key"),
+            credential,
+            signing_key,
             data_directory: directory.join("data"),
             saved_data_directory: directory.join("saved-data"),
         }

@@ -6,9 +6,10 @@
 use std::path::Path;
 
 use anyhow::Result;
+use zledger_config::layout::{CA_CERTIFICATE_FILE, TRUST_ROOT_FILE};
 use zledger_config::{DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, ServerConfig};
 
-use crate::directory::{CA_CERTIFICATE_FILE, ReplicaPaths, TRUST_ROOT_FILE};
+use crate::directory::ReplicaPaths;
 use crate::links::Links;
 use crate::options::{ClusterOptions, ReplicaName};
 use crate::peer_proxy::PeerProxies;
@@ -53,7 +54,7 @@ impl ConfigWriter<'_> {
             api_address: self.ports.get_api_address(region, replica.index),
             peer_address: self.ports.get_internal_address(region, replica.index),
             wan_address: self.ports.get_internal_address(region, replica.index),
-            worker_threads: options.worker_threads.unwrap_or(worker_threads),
+            worker_threads: Some(options.worker_threads.unwrap_or(worker_threads)),
             election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
             snapshot_interval: options.snapshot_interval,
             peers: self.build_peers(region, replica).await?,

@@ -9,9 +9,10 @@ use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, oneshot};
+use zledger_config::layout::{CA_CERTIFICATE_FILE, get_client_credential};
 
 use crate::control::{ControlConnection, ControlListener, ReplicaAction, Request};
-use crate::directory::{self, CA_CERTIFICATE_FILE, ClusterDirectory, ReplicaPaths};
+use crate::directory::{self, ClusterDirectory, ReplicaPaths};
 use crate::disk;
 use crate::links::Links;
 use crate::log_tail::read_log_tail;
@@ -19,7 +20,7 @@ use crate::options::{ClusterOptions, ReplicaName, Topology};
 use crate::peer_proxy::PeerProxies;
 use crate::ports::{PortRange, retry_accept};
 use crate::process::ReplicaProcess;
-use crate::provision::{self, NewLedger};
+use crate::provision;
 use crate::readiness::ReadinessProbe;
 use crate::replica_config::{ConfigWriter, load_previous_base_port};
 use crate::runtime_directory::RuntimeDirectory;
@@ -103,7 +104,7 @@ impl Supervisor {
         let new_ledger = match directory::load_topology(root)? {
             Some(stored) if stored == *topology => None,
             Some(stored) => bail!("the cluster in {} has {stored}, not {topology}", root.display()),
-            None => Some(NewLedger::generate(topology)?),
+            None => Some(provision::generate_ledger(topology)?),
         };
         let ports = match options.base_port {
             Some(base_port) => PortRange::claim(base_port, topology)?,
@@ -112,7 +113,7 @@ impl Supervisor {
         let links = Links::start(topology, &ports, &options.links)?;
         if let Some(ledger) = &new_ledger {
             directory.begin_creation()?;
-            ledger.save(root, topology)?;
+            ledger.save(root)?;
         }
         directory.remove_client_files()?;
 
@@ -161,7 +162,7 @@ impl Supervisor {
             );
             replicas.push(Replica { name, api_address, process: Mutex::new(process) });
         }
-        let operator = directory::get_client_credential(root, "operator");
+        let operator = get_client_credential(root, "operator");
         Ok(Self {
             replicas,
             topology: topology.clone(),

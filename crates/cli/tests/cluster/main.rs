@@ -11,5 +11,6 @@ mod failover;
 mod holds;
 mod hot_account;
 mod idempotency;
+mod init_command;
 mod support;
 mod walk_through;
