@@ -3,6 +3,7 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use uuid::Uuid;
 
 use crate::{AccountId, Amount, Currency};
 
@@ -14,6 +15,15 @@ pub struct OpenAccountRequest {
     pub id: AccountId,
     /// The only currency that the account will hold.
     pub currency: Currency,
+}
+
+/// The optional body of a request to freeze, unfreeze or close an account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StatusChangeRequest {
+    /// The idempotency key. Without it, each HTTP request is a new change, and a resend is unsafe.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<Uuid>,
 }
 
 /// An account and its balances.

@@ -14,7 +14,7 @@ mod status;
 mod supply;
 mod transfer;
 
-pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest};
+pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, StatusChangeRequest};
 pub use batch::{AccountLookup, TransferLookup};
 pub use batch::{Batch, BatchReply, BatchResult, LookupReply, ReceiptMode};
 pub use checkpoint::{ChannelReport, Checkpoint, Head, Reconciliation, Tally, Totals};

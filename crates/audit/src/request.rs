@@ -77,13 +77,17 @@ pub fn describe_request(
             let content = Content { currency: Some(currency.code().into()), ..Content::default() };
             Ok(("open", names.format_account_id(*id)?.to_string(), content))
         }
-        Request::ChangeAccount(id, action) => {
-            let operation = match action {
+        Request::ChangeAccount(change) => {
+            let operation = match change.action {
                 AccountAction::Freeze => "freeze",
                 AccountAction::Unfreeze => "unfreeze",
                 AccountAction::Close => "close",
             };
-            Ok((operation, names.format_account_id(*id)?.to_string(), Content::default()))
+            Ok((
+                operation,
+                names.format_account_id(change.account)?.to_string(),
+                Content::default(),
+            ))
         }
         Request::Issue(change) => describe_supply("issuance", change),
         Request::Redeem(change) => describe_supply("redemption", change),

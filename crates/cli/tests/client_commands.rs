@@ -43,8 +43,8 @@ fn account_commands_select_their_credential() {
     for action in ["freeze", "unfreeze", "close"] {
         get_stdout(&cluster, &format!("account {action} fra:1:7"));
         let (request, _) = cluster.lock_state("fra").log.last().unwrap().clone();
-        let Request::ChangeAccount(_, actual) = request else { panic!("{request:?}") };
-        assert_eq!(format!("{actual:?}").to_lowercase(), action);
+        let Request::ChangeAccount(change) = request else { panic!("{request:?}") };
+        assert_eq!(format!("{:?}", change.action).to_lowercase(), action);
     }
     assert_failure(
         &cluster,

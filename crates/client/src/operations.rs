@@ -5,8 +5,8 @@ use http::{Method, uri::PathAndQuery};
 use serde::{Serialize, de::DeserializeOwned};
 use zledger_api::{
     Account, AccountAction, AccountId, BatchReply, BulkIssuanceRequest, Checkpoint, LookupReply,
-    OpenAccountRequest, Outcome, Proof, ReceiptMode, Reconciliation, Status, SupplyRequest,
-    Transfer, TransferRequest, Uuid,
+    OpenAccountRequest, Outcome, Proof, ReceiptMode, Reconciliation, Status, StatusChangeRequest,
+    SupplyRequest, Transfer, TransferRequest, Uuid,
 };
 
 use crate::{Client, Error, client::parse_path, region::Lane, retry::Call};
@@ -30,14 +30,33 @@ impl Client {
         self.send_batch(&get_first(items)?.id, "accounts", items, receipts).await
     }
 
-    /// Freezes, unfreezes or closes an account.
+    /// Freezes, unfreezes or closes an account, under a random id that all attempts share.
+    /// [`Error::OutcomeUnknown`] names that id, for [`Self::send_status_change`].
     pub async fn change_account_status(
         &self,
         id: &AccountId,
         action: AccountAction,
     ) -> Result<Outcome<AccountId>, Error> {
+        self.send_status_change(id, action, Uuid::new_v4()).await
+    }
+
+    /// Freezes, unfreezes or closes an account. A resend with the same `change_id` returns the
+    /// original outcome and changes nothing.
+    pub async fn send_status_change(
+        &self,
+        id: &AccountId,
+        action: AccountAction,
+        change_id: Uuid,
+    ) -> Result<Outcome<AccountId>, Error> {
         let path = parse_path(format!("{}/{}", format_account_path(id)?, action.as_str()))?;
-        self.send_call(id.get_region(), build_write(path, Bytes::new(), Lane::Single)).await
+        let body = encode_json(&StatusChangeRequest { id: Some(change_id) });
+        let result = self.send_call(id.get_region(), build_write(path, body, Lane::Single)).await;
+        result.map_err(|error| match error {
+            Error::OutcomeUnknown(cause) => {
+                Error::OutcomeUnknown(format!("status change {change_id}: {cause}"))
+            }
+            error => error,
+        })
     }
 
     /// Issues money into an account.

@@ -15,6 +15,8 @@ const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
 const ATTRIBUTE_MASK: u64 = (1 << ATTRIBUTE_BITS) - 1;
 const CURRENCY_MASK: u64 = (1 << CURRENCY_BITS) - 1;
+/// The stored status that follows the three of [`AccountStatus`].
+const FROZEN_BY_OPERATOR: u16 = 3;
 
 /// The stored form of an account, which is half a cache line.
 #[derive(Clone, Copy, Debug)]
@@ -49,14 +51,22 @@ impl Row {
     pub fn status(&self) -> AccountStatus {
         match self.attributes() >> CURRENCY_BITS {
             0 => AccountStatus::Open,
-            1 => AccountStatus::Frozen,
+            1 | FROZEN_BY_OPERATOR => AccountStatus::Frozen,
             _ => AccountStatus::Closed,
         }
     }
 
-    pub fn set_status(&mut self, status: AccountStatus) {
+    pub fn is_frozen_by_operator(&self) -> bool {
+        self.attributes() >> CURRENCY_BITS == FROZEN_BY_OPERATOR
+    }
+
+    pub fn set_status(&mut self, status: AccountStatus, is_by_operator: bool) {
+        let code = match status {
+            AccountStatus::Frozen if is_by_operator => FROZEN_BY_OPERATOR,
+            _ => status as u16,
+        };
         let others = self.packed & (!ATTRIBUTE_MASK | CURRENCY_MASK);
-        self.packed = others | (status as u64) << CURRENCY_BITS;
+        self.packed = others | u64::from(code) << CURRENCY_BITS;
     }
 
     pub fn to_account(self) -> Account {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zledger_types::{
     AccountAction, AccountId, AccountStatus, Amount, Currency, MAX_REGION_COUNT, Reason,
-    SupplyChange, Totals, Transfer,
+    StatusChange, SupplyChange, Totals, Transfer,
 };
 
 use crate::accounts::{Accounts, RowIndex};
@@ -31,9 +31,17 @@ impl Books {
         }
     }
 
-    pub fn change_account(&mut self, id: AccountId, action: AccountAction) -> Result<(), Reason> {
-        let index = self.accounts.find(id).ok_or(Reason::AccountNotFound)?;
+    pub fn change_account(&mut self, change: &StatusChange) -> Result<(), Reason> {
+        let StatusChange { account, action, is_by_operator, .. } = *change;
+        let index = self.accounts.find(account).ok_or(Reason::AccountNotFound)?;
         let row = self.accounts.get(index);
+        if row.is_frozen_by_operator() && !is_by_operator {
+            return if action == AccountAction::Freeze {
+                Ok(())
+            } else {
+                Err(Reason::AccountFrozen)
+            };
+        }
         let status = match action {
             AccountAction::Close if row.available > 0 || row.held > 0 => {
                 return Err(Reason::AccountNotEmpty);
@@ -43,7 +51,7 @@ impl Books {
             AccountAction::Freeze => AccountStatus::Frozen,
             AccountAction::Unfreeze => AccountStatus::Open,
         };
-        self.accounts.modify(index).set_status(status);
+        self.accounts.modify(index).set_status(status, is_by_operator);
         Ok(())
     }
 

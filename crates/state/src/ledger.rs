@@ -160,7 +160,7 @@ impl Ledger {
                 Err(Reason::AccountNotFound)
             }
             Request::OpenAccount(id, currency) => books.open_account(*id, *currency),
-            Request::ChangeAccount(id, action) => books.change_account(*id, *action),
+            Request::ChangeAccount(change) => books.change_account(change),
             Request::Issue(change) => {
                 books.issue(change.currency, &[(change.account, change.amount)])
             }

@@ -32,7 +32,7 @@ impl fmt::Display for RegionId {
 pub struct BankId(pub u16);
 
 impl BankId {
-    /// The owner of the ids of issuances and redemptions.
+    /// The owner of the ids of issuances, redemptions and the operator's status changes.
     pub const TREASURY: Self = Self(0);
     /// The highest bank number.
     pub const MAX: Self = Self((1 << BANK_BITS) - 1);

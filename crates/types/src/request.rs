@@ -17,7 +17,7 @@ pub enum Request {
     /// Opens an account. Repeating it with the same currency changes nothing.
     OpenAccount(AccountId, Currency),
     /// Freezes, unfreezes or closes an account.
-    ChangeAccount(AccountId, AccountAction),
+    ChangeAccount(StatusChange),
     /// Creates money in one account.
     Issue(SupplyChange),
     /// Removes money from one account.
@@ -27,7 +27,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Returns the idempotency key. Requests that move no money have none.
+    /// Returns the idempotency key. An opening has none, because repeating it is harmless.
     pub fn get_key(&self) -> Option<RequestKey> {
         match self {
             Self::Transfer(transfer) => Some(transfer.get_key()),
@@ -36,7 +36,24 @@ impl Request {
             | Self::IssueBulk(BulkIssuance { id, .. }) => {
                 Some(RequestKey { bank: BankId::TREASURY, id: *id })
             }
-            Self::OpenAccount(..) | Self::ChangeAccount(..) => None,
+            Self::ChangeAccount(change) => {
+                Some(RequestKey { bank: self.get_sender(), id: change.id })
+            }
+            Self::OpenAccount(..) => None,
+        }
+    }
+
+    /// Returns the sending bank, or [`BankId::TREASURY`] for the treasury and the operator.
+    pub fn get_sender(&self) -> BankId {
+        match *self {
+            Self::Transfer(Transfer { debit_account: account, .. })
+            | Self::OpenAccount(account, _)
+            | Self::ChangeAccount(StatusChange { account, is_by_operator: false, .. }) => {
+                account.bank()
+            }
+            Self::ChangeAccount(_) | Self::Issue(_) | Self::Redeem(_) | Self::IssueBulk(_) => {
+                BankId::TREASURY
+            }
         }
     }
 
@@ -73,6 +90,21 @@ impl Transfer {
     pub fn get_key(&self) -> RequestKey {
         RequestKey { bank: self.debit_account.bank(), id: self.id }
     }
+}
+
+/// A request to change an account's status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusChange {
+    /// Chosen by the sender, so that a delayed duplicate cannot undo a later change.
+    pub id: TransferId,
+    /// The account to change.
+    pub account: AccountId,
+    /// The change.
+    pub action: AccountAction,
+    /// Whether the operator sent it, and not the account's bank. From an operator's `Freeze` until
+    /// an operator's `Unfreeze`, the bank's `Freeze` changes nothing, and its `Unfreeze` and
+    /// `Close` are rejected with [`Reason::AccountFrozen`].
+    pub is_by_operator: bool,
 }
 
 /// A change of an account's status.

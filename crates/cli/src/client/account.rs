@@ -62,6 +62,9 @@ struct ShowArguments {
 struct StatusArguments {
     /// REGION:BANK:NUMBER
     account: AccountId,
+    /// The idempotency key. Pass the same one to resend [default: random]
+    #[arg(long)]
+    id: Option<Uuid>,
 }
 
 #[derive(Args)]
@@ -115,11 +118,12 @@ impl SupplyArguments {
 
 async fn change_status(
     options: &Options,
-    StatusArguments { account }: StatusArguments,
+    StatusArguments { account, id }: StatusArguments,
     action: AccountAction,
 ) -> Result<()> {
     let client = options.open_owner_session(&account)?.client;
-    print_outcome(options.json, &client.change_account_status(&account, action).await?)
+    let id = id.unwrap_or_else(Uuid::new_v4);
+    print_outcome(options.json, &client.send_status_change(&account, action, id).await?)
 }
 
 async fn show_account(options: &Options, arguments: ShowArguments) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Amounts are in yen, which has no decimals, so a number in a test is a count of minor units.
 //! Tests poll for conditions under a generous timeout and assert nothing about speed.
 
+mod account_status;
 mod amounts;
 mod bench_command;
 mod checkpoints;

@@ -5,13 +5,13 @@ use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode};
-use zledger_types::{AccountAction, Principal, Request};
+use zledger_types::{AccountAction, Principal, Request, StatusChange};
 
 use super::{BatchQuery, Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
-    decode::{NoFields, PathParameter, Query, decode_json},
+    decode::{PathParameter, Query, decode_json},
     error::{Error, Result},
     render::{convert_time, encode_json},
     service::Service,
@@ -111,6 +111,7 @@ pub(crate) async fn get_account<B: Backend>(
 /// Freezes an account, which blocks new debits and credits.
 #[utoipa::path(
     post, path = "/v1/accounts/{id}/freeze", params(("id" = api::AccountId, Path)),
+    request_body = Option<api::StatusChangeRequest>,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
 )]
 pub(crate) async fn freeze_account<B: Backend>(
@@ -123,9 +124,10 @@ pub(crate) async fn freeze_account<B: Backend>(
     change_account(&service, principal, id, &body, AccountAction::Freeze).await
 }
 
-/// Unfreezes an account.
+/// Unfreezes an account. Only the operator can undo the operator's freeze.
 #[utoipa::path(
     post, path = "/v1/accounts/{id}/unfreeze", params(("id" = api::AccountId, Path)),
+    request_body = Option<api::StatusChangeRequest>,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
 )]
 pub(crate) async fn unfreeze_account<B: Backend>(
@@ -141,6 +143,7 @@ pub(crate) async fn unfreeze_account<B: Backend>(
 /// Closes an account whose `available` and `held` are zero.
 #[utoipa::path(
     post, path = "/v1/accounts/{id}/close", params(("id" = api::AccountId, Path)),
+    request_body = Option<api::StatusChangeRequest>,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
 )]
 pub(crate) async fn close_account<B: Backend>(
@@ -162,8 +165,15 @@ async fn change_account<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ChangeAccount)?;
     let account = service.create_validator(principal).parse_local_account("id", &id)?;
-    if !body.is_empty() {
-        decode_json::<NoFields>(body)?;
-    }
-    service.submit_request(id, Request::ChangeAccount(account, action)).await
+    let request: api::StatusChangeRequest =
+        if body.is_empty() { Default::default() } else { decode_json(body)? };
+    let change_id = request.id.unwrap_or_else(api::Uuid::new_v4);
+    let is_by_operator = principal == Principal::Operator;
+    let change = StatusChange { id: change_id.into(), account, action, is_by_operator };
+    service.submit_request(id, Request::ChangeAccount(change)).await.map_err(|mut error| {
+        if error.0.code == ProblemCode::OutcomeUnknown {
+            error.0.detail += &format!(r#", with the body {{"id": "{change_id}"}}"#);
+        }
+        error
+    })
 }

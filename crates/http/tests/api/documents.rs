@@ -89,6 +89,7 @@ async fn full_batch_keeps_order_and_isolates_a_conflict() {
 #[tokio::test]
 async fn each_write_becomes_its_ledger_request() {
     use zledger_types::AccountAction::{Close, Freeze, Unfreeze};
+    use zledger_types::StatusChange;
 
     let cluster = Cluster::start();
     let (bank, treasury) = (cluster.create_client("bank-1"), cluster.create_client("treasury"));
@@ -118,9 +119,9 @@ async fn each_write_becomes_its_ledger_request() {
     let [
         Request::OpenAccount(..),
         Request::OpenAccount(..),
-        Request::ChangeAccount(_, Freeze),
-        Request::ChangeAccount(_, Unfreeze),
-        Request::ChangeAccount(_, Close),
+        Request::ChangeAccount(StatusChange { action: Freeze, is_by_operator: false, .. }),
+        Request::ChangeAccount(StatusChange { action: Unfreeze, is_by_operator: false, .. }),
+        Request::ChangeAccount(StatusChange { action: Close, is_by_operator: false, .. }),
         Request::Issue(first),
         Request::Issue(second),
         Request::Redeem(third),

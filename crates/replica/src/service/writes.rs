@@ -66,10 +66,6 @@ impl<P: Ports> Service<P> {
                     return Err(ServiceError::Overloaded("the leader's queue is full".to_owned()));
                 }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
-                // Repeating a status change could undo another client's later one.
-                Err(SubmitError::Unknown) if requests.iter().any(is_status_change) => {
-                    return Err(self.describe_unavailability());
-                }
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {
                         return Err(self.describe_unavailability());
@@ -141,10 +137,6 @@ impl<P: Ports> Service<P> {
         });
         Ok(Acknowledgement { results, receipts: receipts.collect::<io::Result<_>>()? })
     }
-}
-
-fn is_status_change(request: &Request) -> bool {
-    matches!(request, Request::ChangeAccount(..))
 }
 
 /// Returns the position of each request whose key is recorded, and a submission of the others.

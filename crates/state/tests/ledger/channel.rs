@@ -23,7 +23,7 @@ fn refusal_delivered_three_times_is_refunded_once() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[]));
     assert_eq!(send(&mut a, 0, 100), Outcome::Held { sequence: 0 });
     b.receive(&mut a, Stream::Holds);
-    a.submit(Request::ChangeAccount(create_id(A, 0), AccountAction::Freeze));
+    a.submit(create_status_change(create_id(A, 0), AccountAction::Freeze));
     for _ in 0..3 {
         a.receive(&mut b, Stream::Outcomes);
         assert_eq!(a.get_balance(0), (500, 0));

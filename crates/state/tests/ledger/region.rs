@@ -120,3 +120,9 @@ impl TestRegion {
         (account.available, account.held)
     }
 }
+
+/// Returns a request of the bank that owns `account`. The state machine does not check ids.
+pub fn create_status_change(account: AccountId, action: AccountAction) -> Request {
+    let id = TransferId([0; 16]);
+    Request::ChangeAccount(StatusChange { id, account, action, is_by_operator: false })
+}

@@ -10,8 +10,8 @@ fn rejected_transfer_names_its_cause_and_changes_nothing() {
     let mut region = TestRegion::new(A, &[100, 0, 0, 0]);
     let [payer, payee, frozen, closed, dollars, unknown] =
         [0, 1, 2, 3, 4, 5].map(|n| create_id(A, n));
-    region.submit(Request::ChangeAccount(frozen, AccountAction::Freeze));
-    region.submit(Request::ChangeAccount(closed, AccountAction::Close));
+    region.submit(create_status_change(frozen, AccountAction::Freeze));
+    region.submit(create_status_change(closed, AccountAction::Close));
     region.submit(Request::OpenAccount(dollars, "USD".parse().unwrap()));
     let late = Transfer { deadline_ms: Some(999), ..create_transfer(payer, payee, 1) };
     for (transfer, reason) in [
@@ -32,7 +32,7 @@ fn rejected_transfer_names_its_cause_and_changes_nothing() {
 fn account_closes_only_when_empty_and_never_reopens() {
     let mut region = TestRegion::new(A, &[5]);
     let account = create_id(A, 0);
-    let close = Request::ChangeAccount(account, AccountAction::Close);
+    let close = create_status_change(account, AccountAction::Close);
     assert_eq!(region.submit(close.clone()), Rejected(Reason::AccountNotEmpty));
     assert_eq!(region.submit(Request::Redeem(create_supply_change(account, 5))), Settled);
     assert_eq!(region.submit(close), Settled);
