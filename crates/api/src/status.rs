@@ -53,10 +53,13 @@ pub enum ReplicaRole {
 /// A condition that needs an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
-    /// The region that the alarm is about.
+    /// The region that the alarm is about, which can be the reporting region itself.
     pub region: RegionName,
     /// The kind of condition, such as `fork` or `rollback`.
     pub kind: String,
+    /// The signed evidence, in base64, which can be verified offline against the trust root.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evidence: Option<String>,
 }
 
 /// The link to another region.

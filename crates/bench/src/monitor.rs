@@ -126,6 +126,7 @@ impl Monitor {
         let build_alarm = |(region, kind): &(String, String)| api::Alarm {
             region: region.as_str().into(),
             kind: kind.clone(),
+            evidence: None,
         };
         self.state.lock().alarms.iter().map(build_alarm).collect()
     }

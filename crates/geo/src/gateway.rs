@@ -99,6 +99,7 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.open_session(now);
+            self.heads.open_session(region);
         }
     }
 
@@ -119,13 +120,13 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a region with an alarm.
+    /// and so is every message of a stopped region, other than an alarm.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
-        let Some(peer) = self.peers.get_mut(&from).filter(|_| !self.heads.has_alarm(from)) else {
-            return;
-        };
+        let Some(peer) = self.peers.get_mut(&from) else { return };
         match Message::decode(&payload) {
+            Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
+            _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(status)) => {
                 if let Some(advertisement) = peer.handle_status(status) {
                     self.router.handle_advertisement(now, from, advertisement);
@@ -133,11 +134,13 @@ impl<S: GatewayStore> Gateway<S> {
             }
             Ok(Message::Head(update)) => {
                 if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
-                    peer.handle_proven_head(&certified.head);
+                    peer.handle_proven_head(&certified);
                 }
             }
             Ok(Message::Consistency(proof)) => self.heads.handle_proof(from, &proof),
             Ok(Message::Range(range)) => peer.handle_range(range),
+            Ok(Message::Direct(_) | Message::Relayed(_))
+                if !self.heads.is_session_verified(from) => {}
             Ok(Message::Direct(content)) => self.handle_content(from, content),
             Ok(Message::Relayed(signed)) => {
                 if let Some(envelope) = self.router.handle_relayed(signed, &mut self.outputs) {
@@ -164,7 +167,9 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn tick(&mut self, now: Now) {
         let now = self.advance_clock(now);
         self.router.expire_neighbors(now);
-        self.global.tick(now);
+        if !self.heads.alarms.is_stopped(self.region) {
+            self.global.tick(now);
+        }
     }
 
     /// Does a bounded amount of work, and returns the effects of all inputs so far. After an error
@@ -173,15 +178,21 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
-            peer.poll_commands(now, view, heads, outputs);
-            if heads.has_alarm(id) {
+            peer.poll_commands(now, view, cut, heads, outputs);
+            if heads.alarms.is_stopped(id) {
                 peer.close_session();
-                router.remove_neighbor(id);
             }
+            let is_verified = heads.is_session_verified(id);
+            router.set_verified(id, is_verified);
             peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
-            peer.poll_senders(now, cut, store, outputs)?;
+            peer.poll_heads(cut, store, outputs)?;
+            if is_verified {
+                peer.poll_ranges(now, store, outputs)?;
+            }
         }
-        global.poll_output(now, cut, heads, router, outputs)?;
+        if !heads.alarms.is_stopped(self.region) {
+            global.poll_output(now, cut, heads, router, outputs)?;
+        }
         heads.poll_records(now, outputs);
         Ok(outputs.take_all())
     }
@@ -200,7 +211,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     fn handle_content(&mut self, from: RegionId, content: Content) {
         match content {
-            _ if self.heads.has_alarm(from) => {}
+            _ if self.heads.alarms.is_stopped(from) => {}
             Content::Consensus(message) => self.global.handle_message(from, message),
             Content::Application(payload) => {
                 self.outputs.push(GatewayOutput::Routed { from, payload });

@@ -148,10 +148,10 @@ impl<S: GatewayStore> GlobalMember<S> {
                     entry.proposal.is_none_or(|proposal| self.admit_cut(&proposal.cut, heads))
                 })
             });
-            if is_valid {
-                self.consensus.handle_message(from.0, message);
-            } else {
+            if !is_valid {
                 tracing::warn!(%from, "dropped global entries with an invalid cut");
+            } else if !heads.alarms.is_stopped(from) {
+                self.consensus.handle_message(from.0, message);
             }
         }
     }

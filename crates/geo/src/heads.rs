@@ -8,13 +8,17 @@
 //! its certificate, and its origin is asked for the proof. If it is the highest head known, the proof
 //! must arrive before a higher direct head is recorded.
 //!
+//! A session is *verified* once the peer has shown a head in it that extends all known ones. Until
+//! then it carries only statuses, heads and alarms, so a region that was rolled back is stopped
+//! before it can vote, lead or receive a parcel.
+//!
 //! Every alarm rests on certified heads that cannot be on one chain. A deposed leader's heads are
-//! on the chain, and its proofs name the height that they start from, so it cannot cause one.
+//! on the chain, and a damaged proof shows nothing, so neither can cause one.
 
+mod alarms;
 mod certificates;
 mod chain;
 mod receiver;
-mod rules;
 mod sender;
 
 pub(crate) use receiver::HeadReceiver;

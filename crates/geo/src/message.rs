@@ -5,11 +5,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{CertifiedHead, Hash, Lane, RegionId, ReplicaSignature, Stream};
+use zledger_types::{
+    Alarm, CertifiedHead, Hash, Head, Lane, PrefixProof, RegionId, ReplicaSignature, Stream, Tree,
+};
 
 /// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
 /// from the reported cursor. Data echoes it, so that one gap causes one restart.
 pub(crate) type Epoch = u32;
+
+/// The sizes of the trees that [`list_trees`] names. The first is the height.
+pub(crate) type TreeSizes = [u64; 3];
+
+/// Returns the trees of a region's heads that `recipient` follows.
+pub(crate) fn list_trees(recipient: RegionId) -> [Tree; 3] {
+    let get_tree = |stream| Tree::Stream(recipient, stream);
+    [Tree::Blocks, get_tree(Stream::Holds), get_tree(Stream::Outcomes)]
+}
+
+pub(crate) fn get_tree_sizes(head: &Head, recipient: RegionId) -> TreeSizes {
+    list_trees(recipient).map(|tree| head.get_tree(tree).unwrap_or_default().size)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -21,6 +36,8 @@ pub(crate) enum Message {
     Direct(Content),
     /// An envelope that passes through other regions.
     Relayed(SignedEnvelope),
+    /// Evidence against any region, which can be the recipient.
+    Alarm(Arc<Alarm>),
 }
 
 impl Format for Message {
@@ -50,9 +67,9 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HeadCursor {
     pub epoch: Epoch,
-    /// The highest head that was proven consistent, or 0.
-    pub proven_height: u64,
-    /// Heads that came through other regions, and that the recipient must prove consistent.
+    /// The sizes in the highest head that was proven consistent, or zeros.
+    pub proven_sizes: TreeSizes,
+    /// Heads that came without a valid proof, and that the recipient must prove consistent.
     pub unproven_heights: Vec<u64>,
 }
 
@@ -82,8 +99,9 @@ pub(crate) struct HeadUpdate {
     pub head: Arc<CertifiedHead>,
     /// The height that the recipient is expected to have proven.
     pub base_height: u64,
-    /// Consistency from `base_height`. Empty unless `head` is higher.
-    pub proof: Vec<Hash>,
+    /// For each of [`list_trees`], the proof from the head at `base_height`. It is absent unless
+    /// the tree has grown from a size above 0.
+    pub proofs: [Option<PrefixProof>; 3],
     /// The heads of third regions that `head` depends on, less those sent earlier in the epoch.
     pub dependencies: Vec<Arc<CertifiedHead>>,
 }
@@ -94,7 +112,7 @@ pub(crate) struct ConsistencyProof {
     pub old_height: u64,
     /// The height of a head that was sent before.
     pub new_height: u64,
-    pub proof: Vec<Hash>,
+    pub proof: PrefixProof,
 }
 
 /// Consecutive parcels of one stream. A range without parcels only shows the sender's position,

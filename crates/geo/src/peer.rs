@@ -4,9 +4,11 @@
 //! until the first one arrives, so every session resumes at the receiver's cursors.
 
 use std::io;
+use std::sync::Arc;
 
 use zledger_types::{
-    ChannelSummary, Control, Cut, Head, Lane, LinkSettings, Now, RegionId, RegionView, Stream,
+    CertifiedHead, ChannelSummary, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView,
+    Stream,
 };
 
 use crate::GatewayStore;
@@ -108,10 +110,9 @@ impl Peer {
         Some(report.routes)
     }
 
-    pub fn handle_proven_head(&mut self, head: &Head) {
-        let summary = &head.channels[self.region.index()];
-        self.holds.handle_summary(summary);
-        self.outcomes.handle_summary(summary);
+    pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.holds.handle_proven_head(certified);
+        self.outcomes.handle_proven_head(certified);
     }
 
     pub fn handle_range(&mut self, range: ParcelRange) {
@@ -126,6 +127,7 @@ impl Peer {
         &mut self,
         now: Now,
         view: &RegionView,
+        cut: &Cut,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) {
@@ -134,20 +136,32 @@ impl Peer {
             tracing::info!(peer = %self.id, ?state, "link state changed");
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
-        self.outcomes.poll_deliveries(now, view, heads, outputs);
-        self.holds.poll_deliveries(now, view, heads, outputs);
+        // The state machine ignores an outcome of a hold that is not sealed.
+        let own_head = cut.get_head(self.region);
+        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
+        self.outcomes.poll_deliveries(now, view, sealed_count, heads, outputs);
+        self.holds.poll_deliveries(now, view, u64::MAX, heads, outputs);
     }
 
-    /// Sends this region's head in `cut`, and the parcels that it covers.
-    pub fn poll_senders(
+    /// Sends this region's head in `cut`.
+    pub fn poll_heads(
         &mut self,
-        now: Now,
         cut: &Cut,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
-        senders.heads.poll_messages(cut, store, outputs)?;
+        senders.heads.poll_messages(cut, store, outputs)
+    }
+
+    /// Sends the parcels that the last head sent covers.
+    pub fn poll_ranges(
+        &mut self,
+        now: Now,
+        store: &impl GatewayStore,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
         let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
         let summary = &head.channels[self.id.index()];
         let outcome_count = summary.outcomes.size;

@@ -20,6 +20,8 @@ pub(crate) struct Router {
     signer: Arc<Signer>,
     /// Indexed by region.
     neighbors: Vec<Option<Neighbor>>,
+    /// Whether a route may use the session with the region, indexed by region.
+    is_verified: Vec<bool>,
 }
 
 #[derive(Clone)]
@@ -37,7 +39,12 @@ struct Route {
 
 impl Router {
     pub fn new(genesis: Arc<Genesis>, signer: Arc<Signer>) -> Self {
-        Self { neighbors: vec![None; genesis.regions().len()], genesis, signer }
+        let count = genesis.regions().len();
+        Self { neighbors: vec![None; count], is_verified: vec![false; count], genesis, signer }
+    }
+
+    pub fn set_verified(&mut self, region: RegionId, is_verified: bool) {
+        self.is_verified[region.index()] = is_verified;
     }
 
     pub fn handle_advertisement(&mut self, now: Now, from: RegionId, advertisement: Advertisement) {
@@ -118,7 +125,7 @@ impl Router {
             // Only a region itself is at distance 0, so a working direct session always wins.
             let is_valid = (advertised == 0) == (next_hop == destination)
                 && usize::from(advertised) + 1 < self.neighbors.len();
-            (is_valid && advertisement.is_receiving)
+            (is_valid && advertisement.is_receiving && self.is_verified[next_hop.index()])
                 .then(|| Route { distance: advertised + 1, next_hop })
         });
         routes.min()

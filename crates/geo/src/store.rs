@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use zledger_types::{Checkpoint, Hash, RegionId, Stream};
+use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
@@ -23,8 +23,9 @@ pub trait GatewayStore: Clone {
         size: u64,
     ) -> io::Result<Vec<Hash>>;
 
-    /// Returns the consistency proof of the header tree, for `0 < old_height <= new_height`.
-    fn prove_consistency(&self, old_height: u64, new_height: u64) -> io::Result<Vec<Hash>>;
+    /// Proves the root of `tree` at `old_size` in that tree at `new_size`, for
+    /// `0 < old_size < new_size`.
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof>;
 
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;

@@ -64,6 +64,7 @@ impl Metrics {
         let help = "Time from a request's headers to its reply";
         registry.register("http_request_duration_seconds", help, self.latencies.clone());
         register_replica_gauges(&mut registry, status);
+        register_alarm_gauges(&mut registry, status);
         register_link_gauges(registry.sub_registry_with_prefix("link"), status);
         let mut output = String::new();
         text::encode(&mut output, &registry).expect("writing to a string cannot fail");
@@ -86,6 +87,15 @@ fn register_replica_gauges(registry: &mut Registry, status: &Status) {
         gauge.set(value);
         registry.register(name, help, gauge);
     }
+}
+
+fn register_alarm_gauges(registry: &mut Registry, status: &Status) {
+    let family = GaugeFamily::default();
+    for alarm in &status.alarms {
+        let labels = vec![("region", alarm.region.to_string()), ("kind", alarm.kind.clone())];
+        family.get_or_create(&labels).set(1);
+    }
+    registry.register("alarm", "1 for each region that an alarm names", family);
 }
 
 fn register_link_gauges(registry: &mut Registry, status: &Status) {

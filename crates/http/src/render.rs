@@ -156,9 +156,10 @@ impl Renderer {
     }
 
     pub fn render_status(&self, status: ReplicaStatus, api_urls: &[String]) -> api::Status {
-        let render_alarm = |&(region, kind): &(_, zledger_types::AlarmKind)| api::Alarm {
-            region: self.get_name(region),
-            kind: kind.as_str().into(),
+        let render_alarm = |alarm: &Arc<zledger_types::Alarm>| api::Alarm {
+            region: self.get_name(alarm.region),
+            kind: alarm.kind.as_str().into(),
+            evidence: Some(BASE64_STANDARD.encode(alarm.encode())),
         };
         let links = status.links.iter().map(|link| (self.get_name(link.region), render_link(link)));
         api::Status {

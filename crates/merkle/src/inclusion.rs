@@ -4,6 +4,7 @@
 //! Prover and verifier descend from the root, left child first, and handle a child outside the
 //! range after its sibling. For one leaf this is the audit path of RFC 6962, section 2.1.1.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::slice;
 
@@ -39,9 +40,42 @@ pub fn prove_range<S: NodeSource + ?Sized>(
         !range.is_empty() && range.end <= size,
         "leaf range {range:?} is empty or exceeds tree size {size}"
     );
-    let mut proof = Vec::with_capacity(size.ilog2() as usize + 1);
-    append_proof(source, &range, 0..size, &mut proof)?;
-    Ok(proof)
+    collect_proof(&range, size, |subtree| compute_subtree_root(source, subtree))
+}
+
+/// Turns the `proof` of `leaves`, which start at `first_index` in a tree of `size` leaves, into the
+/// proof of `subrange`.
+///
+/// # Panics
+///
+/// If `proof` does not pass [`verify_range`], or `subrange` is empty or not covered by `leaves`.
+pub fn narrow_range_proof(
+    leaves: &[Hash],
+    first_index: u64,
+    proof: &[Hash],
+    size: u64,
+    subrange: Range<u64>,
+) -> Vec<Hash> {
+    let range = first_index..first_index + leaves.len() as u64;
+    assert!(
+        !subrange.is_empty() && contains_subtree(&range, &subrange),
+        "subrange {subrange:?} is empty or exceeds range {range:?}"
+    );
+    let Ok(outside) = collect_proof(&range, size, Ok::<_, Infallible>);
+    let Ok(narrowed) = collect_proof(&subrange, size, |subtree| {
+        let root = match outside.iter().position(|other| *other == subtree) {
+            Some(index) => proof[index],
+            None => {
+                let inside = outside.iter().zip(proof);
+                let inside = inside.filter(|(other, _)| contains_subtree(&subtree, other));
+                let hashes: Vec<_> = inside.map(|(_, hash)| *hash).collect();
+                reconstruct_root(leaves, &range, subtree, &mut ProofReader::new(&hashes))
+                    .expect("the proof has one hash for each subtree outside the range")
+            }
+        };
+        Ok::<_, Infallible>(root)
+    });
+    narrowed
 }
 
 /// Verifies that `leaf` is at `index` in the tree of `head`.
@@ -72,26 +106,37 @@ pub fn verify_range(
     check_root(root, head.root)
 }
 
+/// Maps each subtree in the proof of `range` with `convert`, in the order of the proof.
+fn collect_proof<T, E>(
+    range: &Range<u64>,
+    size: u64,
+    convert: impl Fn(Range<u64>) -> Result<T, E>,
+) -> Result<Vec<T>, E> {
+    let mut proof = Vec::with_capacity(size.ilog2() as usize + 1);
+    append_proof(&convert, range, 0..size, &mut proof)?;
+    Ok(proof)
+}
+
 /// Appends the part of the proof of `range` that lies in `subtree`, which overlaps `range`.
-fn append_proof<S: NodeSource + ?Sized>(
-    source: &S,
+fn append_proof<T, E>(
+    convert: &impl Fn(Range<u64>) -> Result<T, E>,
     range: &Range<u64>,
     subtree: Range<u64>,
-    proof: &mut Vec<Hash>,
-) -> Result<(), S::Error> {
+    proof: &mut Vec<T>,
+) -> Result<(), E> {
     if contains_subtree(range, &subtree) {
         return Ok(());
     }
     let (left, right) = split_subtree(subtree);
     if range.end <= left.end {
-        append_proof(source, range, left, proof)?;
-        proof.push(compute_subtree_root(source, right)?);
+        append_proof(convert, range, left, proof)?;
+        proof.push(convert(right)?);
     } else if range.start >= right.start {
-        append_proof(source, range, right, proof)?;
-        proof.push(compute_subtree_root(source, left)?);
+        append_proof(convert, range, right, proof)?;
+        proof.push(convert(left)?);
     } else {
-        append_proof(source, range, left, proof)?;
-        append_proof(source, range, right, proof)?;
+        append_proof(convert, range, left, proof)?;
+        append_proof(convert, range, right, proof)?;
     }
     Ok(())
 }

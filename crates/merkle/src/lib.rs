@@ -38,7 +38,9 @@ pub use consistency::{prove_consistency, verify_consistency};
 pub use error::ProofError;
 pub use frontier::Frontier;
 pub use hash::Hash;
-pub use inclusion::{prove_inclusion, prove_range, verify_inclusion, verify_range};
+pub use inclusion::{
+    narrow_range_proof, prove_inclusion, prove_range, verify_inclusion, verify_range,
+};
 pub use memory_tree::MemoryTree;
 pub use post_order::{count_nodes, get_post_order_index};
 pub use sha256::{hash_children, hash_leaf};

@@ -8,10 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
-use zledger_merkle::{prove_consistency, prove_range};
+use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Checkpoint, Cut, Hash, Head, Lane, Now, RegionId, RegionView, Stream};
+use zledger_types::{
+    Checkpoint, Cut, Hash, Head, Lane, Now, PrefixProof, RegionId, RegionView, Stream, Tree,
+};
 
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
@@ -79,8 +81,13 @@ impl GatewayStore for HistoryStore {
         prove_range(&self.0.history.files.get_stream(peer, stream).tree, range, size)
     }
 
-    fn prove_consistency(&self, old_height: u64, new_height: u64) -> io::Result<Vec<Hash>> {
-        prove_consistency(&self.0.history.files.blocks.tree, old_height, new_height)
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
+        let files = &self.0.history.files;
+        let source = match tree {
+            Tree::Blocks => &files.blocks.tree,
+            Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
+        };
+        PrefixProof::create(source, old_size, new_size)
     }
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

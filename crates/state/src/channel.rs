@@ -62,6 +62,7 @@ impl Channel {
             resolved_count: self.view.resolved_count,
             decided_count: self.view.decided_count,
             flows: self.flows.clone(),
+            is_stopped: self.view.alarm.is_some(),
         }
     }
 
@@ -94,17 +95,13 @@ impl Channel {
         books: &mut Books,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
-        let is_routed = |transfer: &Transfer| {
-            transfer.debit_account.region() == self.peer
-                && transfer.credit_account.region() == self.region
-        };
         let is_next = parcel.first_sequence == self.view.decided_count
             && self.is_covered(
                 |peer| peer.sent_count,
                 parcel.first_sequence,
                 parcel.transfers.len(),
             )
-            && parcel.transfers.iter().all(is_routed);
+            && parcel.is_valid(self.peer, self.region);
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
@@ -140,8 +137,7 @@ impl Channel {
         let is_next = parcel.first_sequence == self.view.resolved_count
             && self.is_covered(|peer| peer.decided_count, parcel.first_sequence, parcel.count as _)
             && parcel.first_sequence + u64::from(parcel.count) <= self.open_holds.first_sequence
-            && parcel.refusals.is_sorted_by(|a, b| a.offset < b.offset)
-            && parcel.refusals.last().is_none_or(|last| last.offset < parcel.count);
+            && parcel.is_valid();
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
@@ -194,8 +190,7 @@ impl Channel {
     ) -> bool {
         let anchor = self.view.anchor.as_ref().filter(|_| self.view.alarm.is_none());
         let summary = anchor.and_then(|anchor| anchor.head.channels.get(self.region.index()));
-        (1..=MAX_PARCEL_SIZE).contains(&count)
-            && summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
+        summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
     }
 
     #[inline]

@@ -61,7 +61,8 @@ impl Relations {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
             }
             Control::RaiseAlarm(alarm) => {
-                self.get_channel(alarm.region)?.view.alarm.get_or_insert_with(|| alarm.clone());
+                let channel = self.channels.get_mut(alarm.region.index())?;
+                channel.view.alarm.get_or_insert_with(|| alarm.clone());
             }
         }
         Some(())

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    CertifiedHead, GlobalEntry, Hash, HoldParcel, LinkState, OutcomeParcel, RegionId, Request,
-    TreeHead,
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldParcel, LinkState, OutcomeParcel, RegionId,
+    Request, TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -78,41 +78,9 @@ pub enum Control {
     CommitGlobalLog(u64),
     /// Raises the checkpoint at which remote accounts are read.
     SetReadableCheckpoint(u64),
-    /// Stops the channels with a region. Only the first alarm about a region is kept.
+    /// Stops the channels with a region, or all channels if it is this region. Only the first
+    /// alarm about a region is kept.
     RaiseAlarm(Arc<Alarm>),
-}
-
-/// A report that a region's signed history contradicts itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alarm {
-    /// The region at fault.
-    pub region: RegionId,
-    /// The type of contradiction.
-    pub kind: AlarmKind,
-    /// The heads that conflict.
-    pub evidence: Vec<Arc<CertifiedHead>>,
-}
-
-/// The type of an [`Alarm`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AlarmKind {
-    /// Two certified heads are not on one chain.
-    Fork,
-    /// The region's chain is shorter than a head that it certified.
-    Rollback,
-    /// A certified head breaks conservation, or contradicts other heads or its own streams.
-    InvalidHead,
-}
-
-impl AlarmKind {
-    /// The name that the API publishes.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Fork => "fork",
-            Self::Rollback => "rollback",
-            Self::InvalidHead => "invalid_head",
-        }
-    }
 }
 
 /// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.

@@ -5,11 +5,13 @@
 //! parcels, and a head's tree sizes cover all of its counters.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{Currency, Reason, Tally, Transfer, TreeHead};
+use crate::head::can_extend;
+use crate::{Currency, Head, Reason, RegionId, Tally, Transfer, TreeHead};
 
 /// The largest number of holds or outcomes in one parcel.
 pub const MAX_PARCEL_SIZE: usize = 256;
@@ -34,6 +36,17 @@ pub struct HoldParcel {
     pub transfers: Vec<Transfer>,
 }
 
+impl HoldParcel {
+    /// Returns whether the parcel has a valid size, and only transfers between these regions.
+    pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
+        (1..=MAX_PARCEL_SIZE).contains(&self.transfers.len())
+            && self.transfers.iter().all(|transfer| {
+                transfer.debit_account.region() == source
+                    && transfer.credit_account.region() == destination
+            })
+    }
+}
+
 impl Format for HoldParcel {
     const TAG: Tag = Tag::HoldParcel;
 }
@@ -49,8 +62,57 @@ pub struct OutcomeParcel {
     pub refusals: Vec<Refusal>,
 }
 
+impl OutcomeParcel {
+    /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
+    pub fn is_valid(&self) -> bool {
+        (1..=MAX_PARCEL_SIZE).contains(&(self.count as usize))
+            && self.refusals.is_sorted_by(|a, b| a.offset < b.offset)
+            && self.refusals.last().is_none_or(|last| last.offset < self.count)
+    }
+}
+
 impl Format for OutcomeParcel {
     const TAG: Tag = Tag::OutcomeParcel;
+}
+
+/// A leaf of either stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Parcel {
+    /// A leaf of [`Stream::Holds`].
+    Holds(HoldParcel),
+    /// A leaf of [`Stream::Outcomes`].
+    Outcomes(OutcomeParcel),
+}
+
+impl Parcel {
+    /// Decodes a leaf of the `stream` to `peer` in `head`. Returns `None` if it is invalid, or
+    /// exceeds the head's counter.
+    pub fn decode_certified(
+        bytes: &[u8],
+        head: &Head,
+        peer: RegionId,
+        stream: Stream,
+    ) -> Option<Self> {
+        let parcel = match stream {
+            Stream::Holds => Self::Holds(HoldParcel::decode(bytes).ok()?),
+            Stream::Outcomes => Self::Outcomes(OutcomeParcel::decode(bytes).ok()?),
+        };
+        let is_valid = match &parcel {
+            Self::Holds(holds) => holds.is_valid(head.region, peer),
+            Self::Outcomes(outcomes) => outcomes.is_valid(),
+        };
+        let limit = head.channels.get(peer.index())?.get_count(stream);
+        (is_valid && parcel.get_sequences().end <= limit).then_some(parcel)
+    }
+
+    /// Returns the sequence numbers of the parcel's transfers.
+    pub fn get_sequences(&self) -> Range<u64> {
+        let (first_sequence, count) = match self {
+            Self::Holds(holds) => (holds.first_sequence, holds.transfers.len() as u64),
+            Self::Outcomes(outcomes) => (outcomes.first_sequence, outcomes.count.into()),
+        };
+        first_sequence..first_sequence.saturating_add(count)
+    }
 }
 
 /// A hold that the destination did not credit.
@@ -77,6 +139,8 @@ pub struct ChannelSummary {
     pub decided_count: u64,
     /// The same counters by currency, with amounts.
     pub flows: BTreeMap<Currency, Flows>,
+    /// Whether the region has recorded an alarm about the peer.
+    pub is_stopped: bool,
 }
 
 impl ChannelSummary {
@@ -86,6 +150,30 @@ impl ChannelSummary {
             Stream::Holds => self.holds,
             Stream::Outcomes => self.outcomes,
         }
+    }
+
+    /// Returns the number of transfers in `stream`.
+    pub fn get_count(&self, stream: Stream) -> u64 {
+        match stream {
+            Stream::Holds => self.sent_count,
+            Stream::Outcomes => self.decided_count,
+        }
+    }
+
+    /// Returns whether no tree, counter or tally shrinks from this summary to `later`.
+    pub(crate) fn can_precede(&self, later: &Self) -> bool {
+        let list_tallies =
+            |it: &Flows| [it.sent, it.released, it.refunded, it.credited, it.refused];
+        can_extend(&self.holds, &later.holds)
+            && can_extend(&self.outcomes, &later.outcomes)
+            && self.sent_count <= later.sent_count
+            && self.resolved_count <= later.resolved_count
+            && self.decided_count <= later.decided_count
+            && self.flows.iter().all(|(currency, old)| {
+                let new = later.flows.get(currency).copied().unwrap_or_default();
+                let mut pairs = list_tallies(old).into_iter().zip(list_tallies(&new));
+                pairs.all(|(old, new)| new.checked_sub(old).is_some())
+            })
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Reconciliation {
     pub totals: BTreeMap<Currency, GlobalTotals>,
     /// Every corridor that has carried a transfer.
     pub corridors: Vec<Corridor>,
+    /// The regions that `totals` and `corridors` omit. See [`Cut::reconcile`].
+    pub excluded_regions: Vec<RegionId>,
 }
 
 /// The equation that a [`Cut`] violates.
@@ -101,15 +103,40 @@ impl Cut {
 
     /// Checks that the cut is consistent and conserves money, and returns its books. Signatures
     /// are not checked. Sums saturate, so that no head can cause an overflow.
+    ///
+    /// If two regions consumed different forks of a third, no head of the third is consistent with
+    /// both. So a cut that fails is checked again without the regions that a majority has stopped.
     pub fn reconcile(&self) -> Result<Reconciliation, CutError> {
-        let regions = || (0..self.0.len()).map(|index| RegionId(index as u8));
-        let mut books = Reconciliation::default();
+        self.reconcile_without(&[])
+            .or_else(|_| self.reconcile_without(&self.list_stopped_regions()))
+    }
+
+    /// Returns the regions about which a majority of all regions has recorded an alarm.
+    pub fn list_stopped_regions(&self) -> Vec<RegionId> {
+        let is_stopped = |region: &RegionId| {
+            let sides = self.iter().filter_map(|it| it.head.channels.get(region.index()));
+            2 * sides.filter(|side| side.is_stopped).count() > self.0.len()
+        };
+        self.list_regions().filter(is_stopped).collect()
+    }
+
+    fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.0.len()).map(|index| RegionId(index as u8))
+    }
+
+    fn reconcile_without(&self, excluded: &[RegionId]) -> Result<Reconciliation, CutError> {
+        let regions = || self.list_regions().filter(|region| !excluded.contains(region));
+        let mut books =
+            Reconciliation { excluded_regions: excluded.to_vec(), ..Default::default() };
         for (region, head) in regions().filter_map(|region| Some((region, self.get_head(region)?)))
         {
             if head.region != region || head.channels.len() != self.0.len() {
                 return Err(CutError::Shape { region });
             }
             check_held(head)?;
+            for peer in excluded {
+                add_external_flows(&head.channels[peer.index()], &mut books);
+            }
             for (currency, regional) in &head.totals {
                 let totals = books.totals.entry(*currency).or_default();
                 totals.issued = totals.issued.saturating_add(regional.issued);
@@ -166,19 +193,21 @@ impl Cut {
 }
 
 fn check_held(head: &Head) -> Result<(), CutError> {
-    let flow_currencies = head.channels.iter().flat_map(|channel| channel.flows.keys());
-    for &currency in head.totals.keys().chain(flow_currencies) {
-        let mut flows = head.channels.iter().filter_map(|channel| channel.flows.get(&currency));
-        let expected = flows.try_fold(0_u128, |sum, flows| {
-            let open = flows.sent.checked_sub(flows.released)?.checked_sub(flows.refunded)?;
-            sum.checked_add(open.amount)
-        });
-        let held = head.totals.get(&currency).map_or(0, |totals| totals.held);
-        if expected != Some(held.into()) {
-            return Err(CutError::Held { region: head.region, currency });
-        }
+    let currency = head.list_currencies().find(|&currency| !head.is_held_correct(currency));
+    currency.map_or(Ok(()), |currency| Err(CutError::Held { region: head.region, currency }))
+}
+
+/// Books a channel with an excluded region from the other `side` alone. Money that came from the
+/// excluded region counts as issued, and money that it credited counts as redeemed.
+fn add_external_flows(side: &ChannelSummary, books: &mut Reconciliation) {
+    for (&currency, flows) in &side.flows {
+        let totals = books.totals.entry(currency).or_default();
+        // `check_held` has verified that this does not underflow.
+        let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
+        totals.issued = totals.issued.saturating_add(flows.credited.amount);
+        totals.redeemed = totals.redeemed.saturating_add(flows.released.amount);
+        totals.in_flight = totals.in_flight.saturating_add(open_amount);
     }
-    Ok(())
 }
 
 /// What the global leader proposes.

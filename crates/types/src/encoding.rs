@@ -36,6 +36,7 @@ pub enum Tag {
     FileLengths = 19,
     RoutedMessage = 24,
     RelayedEnvelope = 23,
+    Alarm = 32,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -7,6 +7,7 @@
 //! The order of fields and enum variants is part of the stored, signed and wire formats.
 
 mod account;
+mod alarm;
 mod block;
 mod channel;
 mod checkpoint;
@@ -27,6 +28,7 @@ mod time;
 mod view;
 
 pub use account::*;
+pub use alarm::*;
 pub use block::*;
 pub use channel::*;
 pub use checkpoint::*;

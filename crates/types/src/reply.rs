@@ -1,9 +1,11 @@
 //! What a replica answers to the API layer.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AlarmKind, Checkpoint, Hash, LinkState, Position, Reason, Receipt, RegionId, Transfer,
+    Account, Alarm, Checkpoint, Hash, LinkState, Position, Reason, Receipt, RegionId, Transfer,
     TransferProof,
 };
 
@@ -121,8 +123,8 @@ pub struct ReplicaStatus {
     pub readable_checkpoint: u64,
     /// One row for each other region.
     pub links: Vec<LinkStatus>,
-    /// The regions whose channels are stopped.
-    pub alarms: Vec<(RegionId, AlarmKind)>,
+    /// At most one for each region, which can be this region.
+    pub alarms: Vec<Arc<Alarm>>,
 }
 
 /// The state of the link to one other region.

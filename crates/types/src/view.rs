@@ -11,7 +11,7 @@ use crate::{Alarm, CertifiedHead, Checkpoint, Cut, GlobalEntry, LinkState, Regio
 pub struct RegionView {
     /// The height of that block.
     pub height: u64,
-    /// One row per region. The region's own is empty.
+    /// One row per region. The region's own is empty, apart from an alarm about itself.
     pub peers: Vec<PeerView>,
     /// The highest recorded head of every other region. With any head of this region at `height`
     /// added, it is a consistent cut.

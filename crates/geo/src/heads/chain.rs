@@ -3,10 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use zledger_merkle::verify_consistency;
-use zledger_types::{Alarm, AlarmKind, CertifiedHead, Hash};
-
-use super::rules;
+use zledger_types::{Alarm, AlarmKind, AlarmProof, CertifiedHead, PrefixProof, Tree};
 
 /// About 4 s of heads under load, which exceeds the delay of a relayed copy.
 const MAX_PROVEN_COUNT: usize = 256;
@@ -18,7 +15,7 @@ pub(super) const MAX_UNPROVEN_COUNT: usize = 2;
 pub(super) struct Chain {
     /// Heads that were proven to be on one chain with the recorded anchor.
     proven: VecDeque<Arc<CertifiedHead>>,
-    /// Relayed heads that still need that proof.
+    /// Heads that still need that proof. Most were relayed.
     unproven: Vec<RelayedHead>,
 }
 
@@ -62,22 +59,31 @@ impl Chain {
         let nearest = self.proven.iter().skip(index.saturating_sub(1)).take(2);
         let relayed = self.unproven.iter().map(|relayed| &relayed.certified);
         self.get_latest().into_iter().chain(nearest).chain(relayed).try_for_each(|known| {
-            let kind = rules::find_contradiction(&known.head, &new.head);
-            kind.map_or(Ok(()), |kind| Err(create_alarm(kind, known, new)))
+            let kind = AlarmKind::find_contradiction(&known.head, &new.head);
+            kind.map_or(Ok(()), |kind| Err(create_alarm(kind, known, new, None)))
         })
     }
 
-    /// Appends `new`, which passed `check_head`, with its `proof` from the latest head.
-    pub fn extend_proven(&mut self, new: &Arc<CertifiedHead>, proof: &[Hash]) -> Result<(), Alarm> {
-        if let Some(latest) = self.get_latest() {
-            check_proof(latest, new, proof)?;
-        }
+    /// Returns whether `proofs` show that each tree of `new`, which passed `check_head`, extends
+    /// that of the latest head.
+    pub fn check_extension(
+        &self,
+        new: &Arc<CertifiedHead>,
+        proofs: impl IntoIterator<Item = (Tree, Option<PrefixProof>)>,
+    ) -> Result<bool, Alarm> {
+        let Some(latest) = self.get_latest() else { return Ok(true) };
+        proofs.into_iter().try_fold(true, |is_proven, (tree, proof)| {
+            Ok(check_prefix(tree, latest, new, proof.as_ref())? && is_proven)
+        })
+    }
+
+    /// Appends `new`, which passed `check_extension`.
+    pub fn push_proven(&mut self, new: &Arc<CertifiedHead>) {
         if self.proven.len() == MAX_PROVEN_COUNT {
             self.proven.pop_front();
         }
         self.proven.push_back(new.clone());
         self.unproven.retain(|relayed| relayed.get_height() != new.head.height());
-        Ok(())
     }
 
     /// Notes a relayed head that passed `check_head`.
@@ -99,13 +105,13 @@ impl Chain {
         &mut self,
         old_height: u64,
         new_height: u64,
-        proof: &[Hash],
+        proof: &PrefixProof,
     ) -> Result<(), Alarm> {
         let index = self.unproven.iter().position(|old| old.get_height() == old_height);
         if let Some((index, new)) = index.zip(self.find_proven(new_height))
-            && old_height <= new_height
+            && old_height < new_height
+            && check_prefix(Tree::Blocks, &self.unproven[index].certified, new, Some(proof))?
         {
-            check_proof(&self.unproven[index].certified, new, proof)?;
             self.unproven.remove(index);
         }
         Ok(())
@@ -117,15 +123,32 @@ impl Chain {
     }
 }
 
-fn check_proof(
+/// Returns whether `proof` shows that `tree` in `new` extends `tree` in `old`, and an alarm if it
+/// shows the opposite. A missing or damaged proof shows neither.
+fn check_prefix(
+    tree: Tree,
     old: &Arc<CertifiedHead>,
     new: &Arc<CertifiedHead>,
-    proof: &[Hash],
-) -> Result<(), Alarm> {
-    verify_consistency(&old.head.blocks, &new.head.blocks, proof)
-        .map_err(|_| create_alarm(AlarmKind::Fork, old, new))
+    proof: Option<&PrefixProof>,
+) -> Result<bool, Alarm> {
+    let [old_tree, new_tree] = [old, new].map(|it| it.head.get_tree(tree).unwrap_or_default());
+    if old_tree.size == 0 || old_tree == new_tree {
+        return Ok(true);
+    }
+    match proof.filter(|proof| proof.verify_root(old_tree.size, &new_tree).is_some()) {
+        Some(proof) if proof.root != old_tree.root => {
+            let proof = AlarmProof::Prefix(tree, proof.clone());
+            Err(create_alarm(AlarmKind::Fork, old, new, Some(proof)))
+        }
+        proof => Ok(proof.is_some()),
+    }
 }
 
-fn create_alarm(kind: AlarmKind, known: &Arc<CertifiedHead>, new: &Arc<CertifiedHead>) -> Alarm {
-    Alarm { region: new.head.region, kind, evidence: vec![known.clone(), new.clone()] }
+fn create_alarm(
+    kind: AlarmKind,
+    known: &Arc<CertifiedHead>,
+    new: &Arc<CertifiedHead>,
+    proof: Option<AlarmProof>,
+) -> Alarm {
+    Alarm { region: new.head.region, kind, evidence: vec![known.clone(), new.clone()], proof }
 }

@@ -6,10 +6,10 @@ use zledger_types::{
     Alarm, AlarmKind, CertifiedHead, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
 };
 
+use super::alarms::Alarms;
 use super::certificates::CertificateCache;
 use super::chain::Chain;
-use super::rules;
-use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate};
+use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate, get_tree_sizes, list_trees};
 use crate::output::Outputs;
 
 /// The interval between records that no delivery needs, while the peer's accounts change. Each
@@ -26,8 +26,7 @@ pub(crate) struct HeadReceiver {
     origins: Vec<Origin>,
     /// The highest recorded head of each other region.
     recorded: Cut,
-    /// Raised and not yet proposed.
-    new_alarms: Vec<Alarm>,
+    pub alarms: Alarms,
 }
 
 struct Origin {
@@ -38,7 +37,16 @@ struct Origin {
     /// The highest recorded head that was proven.
     anchor: Option<Arc<CertifiedHead>>,
     next_record_ms: u64,
-    has_alarm: bool,
+    session: SessionState,
+}
+
+/// The progress of the verification of the current session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SessionState {
+    Opened,
+    /// The peer has shown the chain's latest head, which may still pass an unproven one.
+    HeadReceived,
+    Verified,
 }
 
 impl HeadReceiver {
@@ -46,7 +54,7 @@ impl HeadReceiver {
         let origins = view.peers.iter().zip(&view.foreign_heads.0).map(|(peer, highest)| {
             let mut chain = Chain::default();
             if let Some(anchor) = &peer.anchor {
-                chain.extend_proven(anchor, &[]).expect("the first head needs no proof");
+                chain.push_proven(anchor);
             }
             highest.iter().for_each(|highest| chain.insert_relayed(highest));
             Origin {
@@ -55,7 +63,7 @@ impl HeadReceiver {
                 dependencies: Cut::new(view.peers.len()),
                 anchor: peer.anchor.clone(),
                 next_record_ms: 0,
-                has_alarm: peer.alarm.is_some(),
+                session: SessionState::Opened,
             }
         });
         Self {
@@ -63,19 +71,27 @@ impl HeadReceiver {
             certificates: CertificateCache::new(genesis.clone()),
             origins: origins.collect(),
             recorded: view.foreign_heads.clone(),
-            new_alarms: Vec::new(),
+            alarms: Alarms::new(genesis.clone(), region, view),
         }
     }
 
-    pub fn has_alarm(&self, region: RegionId) -> bool {
-        self.origins[region.index()].has_alarm
+    pub fn open_session(&mut self, region: RegionId) {
+        self.origins[region.index()].session = SessionState::Opened;
+        self.alarms.schedule_broadcast();
+    }
+
+    /// Returns whether the session with `region` may carry parcels and routed messages.
+    pub fn is_session_verified(&self, region: RegionId) -> bool {
+        self.origins[region.index()].session == SessionState::Verified
+            && !self.alarms.is_stopped(region)
     }
 
     pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
         let Origin { epoch, chain, .. } = &self.origins[region.index()];
+        let latest = chain.get_latest();
         HeadCursor {
             epoch: *epoch,
-            proven_height: chain.get_proven_height(),
+            proven_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
             unproven_heights: chain.list_unproven_heights(),
         }
     }
@@ -92,33 +108,53 @@ impl HeadReceiver {
         from: RegionId,
         update: HeadUpdate,
     ) -> Option<Arc<CertifiedHead>> {
-        let HeadUpdate { epoch, head: certified, base_height, proof, dependencies } = update;
-        let proven_height = self.origins[from.index()].chain.get_proven_height();
-        let is_new = certified.head.region == from
+        let (epoch, certified) = (update.epoch, update.head.clone());
+        let is_admitted = certified.head.region == from
             && self.admit_head(&certified)
-            && !self.has_alarm(from)
-            && certified.head.height() > proven_height;
-        if !is_new {
+            && !self.alarms.is_stopped(from);
+        let proven_height = self.origins[from.index()].chain.get_proven_height();
+        if !is_admitted || certified.head.height() < proven_height {
             return None;
         }
-        let is_connected = base_height == proven_height;
-        if is_connected && self.admit_dependencies(view, &certified.head, &dependencies) {
-            let result = self.origins[from.index()].chain.extend_proven(&certified, &proof);
-            return result.map_err(|alarm| self.raise_alarm(alarm)).ok().map(|()| certified);
-        }
+        let is_new = certified.head.height() > proven_height;
+        let is_proven = !is_new || self.extend_chain(view, update);
         let origin = &mut self.origins[from.index()];
-        if epoch == origin.epoch {
+        if is_proven {
+            origin.advance_session(SessionState::HeadReceived);
+        } else if epoch == origin.epoch {
             origin.epoch = epoch.wrapping_add(1);
         }
-        None
+        (is_new && is_proven).then_some(certified)
+    }
+
+    /// Returns whether the update's head, which is above the proven chain, was appended to it.
+    fn extend_chain(&mut self, view: &RegionView, update: HeadUpdate) -> bool {
+        let HeadUpdate { head: certified, base_height, proofs, dependencies, .. } = update;
+        let index = certified.head.region.index();
+        let chain = &mut self.origins[index].chain;
+        if base_height != chain.get_proven_height() {
+            return false;
+        }
+        match chain.check_extension(&certified, list_trees(self.region).into_iter().zip(proofs)) {
+            Ok(true) if self.admit_dependencies(view, &certified.head, &dependencies) => {
+                self.origins[index].chain.push_proven(&certified);
+                return true;
+            }
+            Ok(true) => {}
+            // The head is certified, so later ones must be proven to extend it.
+            Ok(false) => self.origins[index].chain.insert_relayed(&certified),
+            Err(alarm) => self.alarms.raise(alarm),
+        }
+        false
     }
 
     pub fn handle_proof(&mut self, from: RegionId, message: &ConsistencyProof) {
         let ConsistencyProof { old_height, new_height, proof } = message;
         let chain = &mut self.origins[from.index()].chain;
         if let Err(alarm) = chain.prove_relayed(*old_height, *new_height, proof) {
-            self.raise_alarm(alarm);
+            self.alarms.raise(alarm);
         }
+        self.origins[from.index()].advance_session(SessionState::Opened);
     }
 
     /// Returns whether a head that came through another region is certified and valid. If it is
@@ -132,45 +168,34 @@ impl HeadReceiver {
         is_admitted
     }
 
-    /// Stops the channels with `alarm.region`.
-    pub fn raise_alarm(&mut self, alarm: Alarm) {
-        let Alarm { region, kind, .. } = alarm;
-        if region != self.region && !self.has_alarm(region) {
-            tracing::error!(%region, kind = kind.as_str(), "certified history contradicts itself");
-            self.origins[region.index()].has_alarm = true;
-            self.new_alarms.push(alarm);
-        }
-    }
-
-    /// Returns an anchor that covers parcel `index` of the region's `stream`, after recording a
-    /// new one if necessary.
+    /// Returns whether the anchor covers `transfer_count` transfers of the region's `stream`, after
+    /// recording a new one if necessary.
     pub fn acquire_anchor(
         &mut self,
         now: Now,
         (region, stream): (RegionId, Stream),
-        index: u64,
+        transfer_count: u64,
         outputs: &mut Outputs,
-    ) -> Option<Arc<CertifiedHead>> {
+    ) -> bool {
         let own_index = self.region.index();
-        let covers_parcel = |certified: &&Arc<CertifiedHead>| {
-            certified.head.channels[own_index].get_tree(stream).size > index
+        let is_covering = |certified: &&Arc<CertifiedHead>| {
+            certified.head.channels[own_index].get_count(stream) >= transfer_count
         };
         let origin = &self.origins[region.index()];
-        if let Some(anchor) = origin.anchor.as_ref().filter(covers_parcel) {
-            return Some(anchor.clone());
+        if origin.anchor.as_ref().filter(is_covering).is_some() {
+            return true;
         }
-        let latest = origin.chain.get_recordable().filter(covers_parcel)?.clone();
-        self.record_head(now, latest.clone(), outputs);
-        Some(latest)
+        let latest = origin.chain.get_recordable().filter(is_covering).cloned();
+        latest.map(|latest| self.record_head(now, latest, outputs)).is_some()
     }
 
     /// Proposes new alarms, and the heads whose record interval has passed.
     pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for alarm in self.new_alarms.drain(..) {
-            outputs.propose_control(Control::RaiseAlarm(Arc::new(alarm)));
-        }
-        for index in 0..self.origins.len() {
-            if let Some(latest) = self.origins[index].get_due_head(now) {
+        self.alarms.poll_output(now, outputs);
+        for region in (0..self.origins.len() as u8).map(RegionId) {
+            if !self.alarms.is_stopped(region)
+                && let Some(latest) = self.origins[region.index()].get_due_head(now)
+            {
                 self.record_head(now, latest, outputs);
             }
         }
@@ -199,13 +224,18 @@ impl HeadReceiver {
             return false;
         }
         let region = certified.head.region;
-        if !rules::is_valid(&certified.head, self.origins.len()) {
+        if !certified.head.is_valid(self.origins.len()) {
             let evidence = vec![certified.clone()];
-            self.raise_alarm(Alarm { region, kind: AlarmKind::InvalidHead, evidence });
+            self.alarms.raise(Alarm {
+                region,
+                kind: AlarmKind::InvalidHead,
+                evidence,
+                proof: None,
+            });
             return false;
         }
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
-            self.raise_alarm(alarm);
+            self.alarms.raise(alarm);
         }
         true
     }
@@ -247,14 +277,23 @@ impl HeadReceiver {
                 let other = cut.get_head(region).map(|it| &it.channels[head.region.index()]);
                 other.map_or((0, 0), |other| (other.sent_count, other.decided_count))
             };
-            self.has_alarm(region) || rules::is_caused_by(side, sent_count, decided_count)
+            self.alarms.is_stopped(region)
+                || (side.decided_count <= sent_count && side.resolved_count <= decided_count)
         })
     }
 }
 
 impl Origin {
+    /// Raises the session's state to `state`, and to `Verified` once no head blocks the latest.
+    fn advance_session(&mut self, state: SessionState) {
+        self.session = self.session.max(state);
+        if self.session == SessionState::HeadReceived && self.chain.get_recordable().is_some() {
+            self.session = SessionState::Verified;
+        }
+    }
+
     fn get_due_head(&self, now: Now) -> Option<Arc<CertifiedHead>> {
-        let latest = self.chain.get_recordable().filter(|_| !self.has_alarm)?;
+        let latest = self.chain.get_recordable()?;
         let due_ms = match self.anchor.as_ref().map(|anchor| &anchor.head) {
             Some(anchor) if anchor.height() == latest.head.height() => return None,
             Some(anchor) if anchor.accounts_height == latest.head.accounts_height => {

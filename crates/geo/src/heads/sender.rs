@@ -3,11 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_types::{CertifiedHead, Cut, Hash, Head, Lane, RegionId};
+use zledger_types::{CertifiedHead, Cut, Head, Lane, PrefixProof, RegionId, Tree};
 
 use super::chain::MAX_UNPROVEN_COUNT;
 use crate::GatewayStore;
-use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message};
+use crate::message::{
+    ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
+};
 use crate::output::Outputs;
 
 /// The state of one session's heads.
@@ -15,8 +17,8 @@ pub(crate) struct HeadSender {
     region: RegionId,
     peer: RegionId,
     epoch: Epoch,
-    /// The peer's proven height once it has received all that was sent.
-    base_height: u64,
+    /// The peer's proven sizes once it has received all that was sent.
+    base_sizes: TreeSizes,
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
     /// The heights that the peer wants proven.
@@ -30,7 +32,7 @@ impl HeadSender {
             region,
             peer,
             epoch: cursor.epoch,
-            base_height: cursor.proven_height,
+            base_sizes: cursor.proven_sizes,
             sent: Cut::new(0),
             requested_heights: requested_heights.copied().collect(),
         }
@@ -47,7 +49,7 @@ impl HeadSender {
 
     /// Returns the head against which the peer can verify ranges.
     pub fn get_shared_head(&self) -> Option<&Head> {
-        self.sent.get_head(self.region).filter(|head| head.height() == self.base_height)
+        self.sent.get_head(self.region).filter(|head| head.height() == self.base_sizes[0])
     }
 
     /// Sends this region's head in `cut` if it is new, and the proofs that the peer asked for.
@@ -62,14 +64,17 @@ impl HeadSender {
         {
             let update = self.create_update(head, cut, store)?;
             outputs.send(self.peer, Lane::Control, &Message::Head(update));
-            self.base_height = self.base_height.max(head.head.height());
+            if head.head.height() > self.base_sizes[0] {
+                self.base_sizes = get_tree_sizes(&head.head, self.peer);
+            }
             self.sent = cut.clone();
         }
         let Some(new_height) = self.get_shared_head().map(Head::height) else { return Ok(()) };
         for old_height in self.requested_heights.extract_if(.., |height| *height <= new_height) {
-            let proof = prove_consistency(store, old_height, new_height)?;
-            let message = ConsistencyProof { old_height, new_height, proof };
-            outputs.send(self.peer, Lane::Control, &Message::Consistency(message));
+            if let Some(proof) = prove_prefix(store, Tree::Blocks, old_height, new_height)? {
+                let message = ConsistencyProof { old_height, new_height, proof };
+                outputs.send(self.peer, Lane::Control, &Message::Consistency(message));
+            }
         }
         Ok(())
     }
@@ -89,25 +94,28 @@ impl HeadSender {
                 self.get_shared_head().is_some() && blocks.size <= self.sent.get_height(region);
             is_third_region && !is_sent
         });
+        let new_sizes = get_tree_sizes(&head.head, self.peer);
+        let mut proofs = [None, None, None];
+        for (index, tree) in list_trees(self.peer).into_iter().enumerate() {
+            proofs[index] = prove_prefix(store, tree, self.base_sizes[index], new_sizes[index])?;
+        }
         Ok(HeadUpdate {
             epoch: self.epoch,
             head: head.clone(),
-            base_height: self.base_height,
-            proof: prove_consistency(store, self.base_height, head.head.height())?,
+            base_height: self.base_sizes[0],
+            proofs,
             dependencies: dependencies.cloned().collect(),
         })
     }
 }
 
-/// Returns an empty proof where none is needed or none exists.
-fn prove_consistency(
+/// Returns `None` where no proof is needed or none exists.
+fn prove_prefix(
     store: &impl GatewayStore,
-    old_height: u64,
-    new_height: u64,
-) -> io::Result<Vec<Hash>> {
-    if (1..new_height).contains(&old_height) {
-        store.prove_consistency(old_height, new_height)
-    } else {
-        Ok(Vec::new())
-    }
+    tree: Tree,
+    old_size: u64,
+    new_size: u64,
+) -> io::Result<Option<PrefixProof>> {
+    let is_needed = (1..new_size).contains(&old_size);
+    is_needed.then(|| store.prove_prefix(tree, old_size, new_size)).transpose()
 }

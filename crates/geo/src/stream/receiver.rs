@@ -1,13 +1,13 @@
 //! Receives one stream from one peer, and proposes its parcels in order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use zledger_merkle::{hash_leaf, verify_range};
-use zledger_types::encoding::Format;
+use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
 use zledger_types::{
-    Alarm, AlarmKind, ChannelSummary, Command, HoldParcel, MAX_PARCEL_SIZE, Now, OutcomeParcel,
-    PeerView, RegionId, Stream, TreeHead,
+    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, MAX_PARCEL_SIZE, Now, Parcel,
+    ParcelProof, PeerView, RegionId, Stream, TreeHead,
 };
 
 use super::get_profile;
@@ -23,7 +23,7 @@ const MAX_PROPOSED_PARCELS: u64 = 4096;
 /// The largest range that is accepted. The last parcel of a range may exceed the profile's size.
 const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
-const MAX_TREE_COUNT: usize = 8192;
+const MAX_HEAD_COUNT: usize = 8192;
 
 /// Outlives sessions, so that a reconnect loses nothing that was received.
 pub(crate) struct StreamReceiver {
@@ -31,18 +31,26 @@ pub(crate) struct StreamReceiver {
     peer: RegionId,
     stream: Stream,
     epoch: Epoch,
-    /// The stream's trees in proven heads, by size.
-    trees: BTreeMap<u64, TreeHead>,
-    /// Unverified ranges without gaps, up to `received_count`. Each has its tree if that was known
+    /// Proven heads, by the size of the stream's tree.
+    heads: BTreeMap<u64, Arc<CertifiedHead>>,
+    /// Unverified ranges without gaps, up to `received_count`. Each has its head if that was known
     /// on arrival.
-    queue: VecDeque<(ParcelRange, Option<TreeHead>)>,
+    queue: VecDeque<(ParcelRange, Option<Arc<CertifiedHead>>)>,
     queued_bytes: u64,
     received_count: u64,
-    /// Verified parcels, from index `proposed_count` on.
-    verified: VecDeque<Bytes>,
+    /// The range that contains parcel `proposed_count`.
+    verified: Option<VerifiedRange>,
     proposed_count: u64,
     /// The sequence number with which parcel `proposed_count` must start.
     next_sequence: u64,
+}
+
+/// Parcels that a proven head commits to.
+struct VerifiedRange {
+    head: Arc<CertifiedHead>,
+    first_index: u64,
+    parcels: Vec<Bytes>,
+    proof: Vec<Hash>,
 }
 
 impl StreamReceiver {
@@ -58,16 +66,16 @@ impl StreamReceiver {
             peer,
             stream,
             epoch,
-            trees: BTreeMap::new(),
+            heads: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
             received_count: parcel_count,
-            verified: VecDeque::new(),
+            verified: None,
             proposed_count: parcel_count,
             next_sequence,
         };
         if let Some(anchor) = &view.anchor {
-            receiver.handle_summary(&anchor.head.channels[region.index()]);
+            receiver.handle_proven_head(anchor);
         }
         receiver
     }
@@ -80,14 +88,12 @@ impl StreamReceiver {
         }
     }
 
-    /// Takes the peer's side of the channel from a newly proven head.
-    pub fn handle_summary(&mut self, summary: &ChannelSummary) {
-        let tree = summary.get_tree(self.stream);
-        self.trees.insert(tree.size, tree);
-        while self.trees.first_key_value().is_some_and(|(size, _)| *size <= self.proposed_count)
-            || self.trees.len() > MAX_TREE_COUNT
+    pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.heads.insert(self.get_tree(certified).size, certified.clone());
+        while self.heads.first_key_value().is_some_and(|(size, _)| *size <= self.proposed_count)
+            || self.heads.len() > MAX_HEAD_COUNT
         {
-            self.trees.pop_first();
+            self.heads.pop_first();
         }
     }
 
@@ -104,98 +110,110 @@ impl StreamReceiver {
         {
             self.received_count = range.get_end_index();
             self.queued_bytes += cost;
-            let tree = self.trees.get(&range.tree_size).copied();
-            self.queue.push_back((range, tree));
+            let head = self.heads.get(&range.tree_size).cloned();
+            self.queue.push_back((range, head));
         }
     }
 
-    /// Proposes parcels while few enough are waiting to be applied.
+    /// Proposes parcels up to sequence number `max_sequence`, while few enough are waiting to be
+    /// applied. It checks every condition of the state machine, which therefore ignores none.
     pub fn poll_deliveries(
         &mut self,
         now: Now,
         view: &PeerView,
+        max_sequence: u64,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) {
         let (applied_parcels, applied_transfers) = get_applied_counts(view, self.stream);
         while self.proposed_count < applied_parcels + MAX_PROPOSED_PARCELS
             && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS
-            && !heads.has_alarm(self.peer)
-            && let Some(parcel) = self.peek_verified()
-            && let Some(anchor) =
-                heads.acquire_anchor(now, (self.peer, self.stream), self.proposed_count, outputs)
+            && !heads.alarms.is_stopped(self.peer)
+            && let Some(result) = self.decode_next_parcel()
         {
-            match self.decode_parcel(&parcel, &anchor.head.channels[self.region.index()]) {
-                Some(command) => {
-                    self.verified.pop_front();
-                    self.proposed_count += 1;
-                    self.next_sequence += command.get_weight() as u64;
-                    outputs.push(GatewayOutput::Propose(command));
-                }
-                None => {
-                    let (region, kind) = (self.peer, AlarmKind::InvalidHead);
-                    heads.raise_alarm(Alarm { region, kind, evidence: vec![anchor] });
-                }
+            let parcel = match result {
+                Ok(parcel) => parcel,
+                Err(alarm) => return heads.alarms.raise(alarm),
+            };
+            let (end_sequence, key) = (parcel.get_sequences().end, (self.peer, self.stream));
+            if end_sequence > max_sequence || !heads.acquire_anchor(now, key, end_sequence, outputs)
+            {
+                return;
             }
+            (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
+            outputs.push(GatewayOutput::Propose(match parcel {
+                Parcel::Holds(parcel) => Command::DeliverHolds(self.peer, parcel),
+                Parcel::Outcomes(parcel) => Command::DeliverOutcomes(self.peer, parcel),
+            }));
         }
     }
 
     /// Returns parcel `proposed_count`, after verifying the next range if necessary.
-    fn peek_verified(&mut self) -> Option<Bytes> {
-        if self.verified.is_empty() {
-            self.verify_next_range();
+    fn decode_next_parcel(&mut self) -> Option<Result<Parcel, Alarm>> {
+        let index = self.proposed_count;
+        self.verified.take_if(|range| range.first_index + range.parcels.len() as u64 <= index);
+        if self.verified.is_none() {
+            self.verified = self.verify_next_range();
         }
-        self.verified.front().cloned()
+        let range = self.verified.as_ref()?;
+        let bytes = &range.parcels[(index - range.first_index) as usize];
+        let parcel = Parcel::decode_certified(bytes, &range.head.head, self.region, self.stream)
+            .filter(|parcel| parcel.get_sequences().start == self.next_sequence);
+        Some(parcel.ok_or_else(|| self.create_alarm(range)))
     }
 
-    fn verify_next_range(&mut self) {
-        let Some((range, tree)) = self.queue.front() else { return };
+    fn verify_next_range(&mut self) -> Option<VerifiedRange> {
+        let (range, head) = self.queue.front()?;
         // Without a tree this large, the range's head is still in transit.
-        let Some(tree) = tree.or_else(|| Some(*self.trees.range(range.tree_size..).next()?.1))
-        else {
-            return;
-        };
+        let head = head.as_ref().or_else(|| Some(self.heads.range(range.tree_size..).next()?.1));
+        let head = head?.clone();
+        let (range, _) = self.queue.pop_front()?;
+        self.queued_bytes -= range.get_window_cost();
         let parcels = range.split_parcels().filter(|parcels| {
-            let leaves: Vec<_> = parcels.iter().map(|parcel| hash_leaf(parcel)).collect();
-            verify_range(&leaves, range.first_index, &range.proof, &tree).is_ok()
+            let leaves = hash_parcels(parcels);
+            verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head)).is_ok()
         });
-        if let Some(parcels) = parcels {
-            let overlap_count = (self.proposed_count - range.first_index) as usize;
-            self.verified.extend(parcels.into_iter().skip(overlap_count));
-            self.queued_bytes -= range.get_window_cost();
-            self.queue.pop_front();
-        } else {
-            let (peer, stream, first_index) = (self.peer, self.stream, range.first_index);
+        let ParcelRange { first_index, proof, .. } = range;
+        if parcels.is_none() {
+            let (peer, stream) = (self.peer, self.stream);
             tracing::debug!(%peer, ?stream, first_index, "discarded an unverifiable range");
             self.queue.clear();
             (self.queued_bytes, self.received_count) = (0, self.proposed_count);
             self.epoch = self.epoch.wrapping_add(1);
         }
+        Some(VerifiedRange { head, first_index, parcels: parcels?, proof })
     }
 
-    /// Returns `None` if a certified parcel contradicts its position or its head's `summary`.
-    fn decode_parcel(&self, bytes: &[u8], summary: &ChannelSummary) -> Option<Command> {
-        let (first_sequence, end_sequence, command) = match self.stream {
-            Stream::Holds => {
-                let parcel = HoldParcel::decode(bytes).ok()?;
-                (
-                    parcel.first_sequence,
-                    summary.sent_count,
-                    Command::DeliverHolds(self.peer, parcel),
-                )
-            }
-            Stream::Outcomes => {
-                let parcel = OutcomeParcel::decode(bytes).ok()?;
-                let first_sequence = parcel.first_sequence;
-                (first_sequence, summary.decided_count, Command::DeliverOutcomes(self.peer, parcel))
-            }
+    /// Returns the evidence against parcel `proposed_count`. It includes the previous parcel if
+    /// `range` does, which proves a gap or an overlap between the two.
+    fn create_alarm(&self, range: &VerifiedRange) -> Alarm {
+        let VerifiedRange { head, first_index, parcels, proof } = range;
+        let indexes =
+            self.proposed_count.saturating_sub(1).max(*first_index)..self.proposed_count + 1;
+        let get_parcel = |index| parcels[(index - first_index) as usize].to_vec();
+        let (leaves, size) = (hash_parcels(parcels), self.get_tree(head).size);
+        let proof = ParcelProof {
+            peer: self.region,
+            stream: self.stream,
+            first_index: indexes.start,
+            parcels: indexes.clone().map(get_parcel).collect(),
+            hashes: narrow_range_proof(&leaves, *first_index, proof, size, indexes),
         };
-        let count = command.get_weight();
-        let is_valid = first_sequence == self.next_sequence
-            && (1..=MAX_PARCEL_SIZE).contains(&count)
-            && first_sequence + count as u64 <= end_sequence;
-        is_valid.then_some(command)
+        Alarm {
+            region: self.peer,
+            kind: AlarmKind::InvalidHead,
+            evidence: vec![head.clone()],
+            proof: Some(AlarmProof::Parcels(proof)),
+        }
     }
+
+    fn get_tree(&self, certified: &CertifiedHead) -> TreeHead {
+        certified.head.channels[self.region.index()].get_tree(self.stream)
+    }
+}
+
+fn hash_parcels(parcels: &[Bytes]) -> Vec<Hash> {
+    parcels.iter().map(|parcel| hash_leaf(parcel)).collect()
 }
 
 /// Returns the number of the stream's parcels that were applied, and of the transfers in them.

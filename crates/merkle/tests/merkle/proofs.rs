@@ -144,3 +144,24 @@ fn proving_an_empty_range_panics() {
 fn proving_a_decreasing_size_panics() {
     let _ = prove_consistency(&create_tree(4), 3, 2);
 }
+
+#[test]
+fn narrowed_proof_equals_the_proof_of_the_subrange() {
+    let list_ranges = |outer: std::ops::Range<u64>| {
+        outer.clone().flat_map(move |start| (start + 1..=outer.end).map(move |end| start..end))
+    };
+    let leaves: Vec<_> = (0..13).map(|index| zledger_merkle::hash_leaf(&[index])).collect();
+    let tree = zledger_merkle::MemoryTree::from_leaves(leaves.clone());
+    for size in 1..=13 {
+        for range in list_ranges(0..size) {
+            let Ok(proof) = prove_range(&tree, range.clone(), size);
+            let leaves = &leaves[range.start as usize..range.end as usize];
+            for subrange in list_ranges(range.clone()) {
+                let Ok(expected) = prove_range(&tree, subrange.clone(), size);
+                let actual =
+                    zledger_merkle::narrow_range_proof(leaves, range.start, &proof, size, subrange);
+                assert_eq!(actual, expected);
+            }
+        }
+    }
+}

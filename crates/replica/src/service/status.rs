@@ -37,7 +37,7 @@ impl<P: Ports> Service<P> {
                         .map(|time_ms| now.unix_ms.saturating_sub(time_ms)),
                 }
             });
-        let alarms = view.peers.iter().filter_map(|peer| peer.alarm.as_ref());
+        let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
             &context.is_writing_snapshot,
             &context.is_maintaining_index,
@@ -54,7 +54,7 @@ impl<P: Ports> Service<P> {
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             links: links.collect(),
-            alarms: alarms.map(|alarm| (alarm.region, alarm.kind)).collect(),
+            alarms: alarms.collect(),
         }
     }
 

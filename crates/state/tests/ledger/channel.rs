@@ -47,7 +47,7 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
     assert!(is_ignored(&mut b, &deliveries[1]), "it is above the cursor");
     assert!(!is_ignored(&mut b, &deliveries[0]));
     assert!(is_ignored(&mut b, &deliveries[0]), "it is below the cursor");
-    let alarm = Alarm { region: A, kind: AlarmKind::Fork, evidence: Vec::new() };
+    let alarm = Alarm { region: A, kind: AlarmKind::Fork, evidence: Vec::new(), proof: None };
     b.apply(Command::Control(Control::RaiseAlarm(alarm.into())));
     assert!(is_ignored(&mut b, &deliveries[1]), "the channel is stopped");
     assert_eq!(b.get_balance(0), (1, 0));

@@ -8,9 +8,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use zledger_geo::GatewayStore;
-use zledger_merkle::{MemoryTree, prove_consistency, prove_range};
+use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::{Execution, Ledger, Outbox};
-use zledger_types::{Checkpoint, Hash, RegionId, Stream};
+use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
 
 #[derive(Clone, Default)]
 pub struct History(Rc<RefCell<Files>>);
@@ -74,8 +74,13 @@ impl GatewayStore for History {
         Ok(proof)
     }
 
-    fn prove_consistency(&self, old_height: u64, new_height: u64) -> io::Result<Vec<Hash>> {
-        let Ok(proof) = prove_consistency(&self.0.borrow().headers, old_height, new_height);
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
+        let files = self.0.borrow();
+        let source = match tree {
+            Tree::Blocks => &files.headers,
+            Tree::Stream(peer, stream) => &files.streams[&(peer, stream)].1,
+        };
+        let Ok(proof) = PrefixProof::create(source, old_size, new_size);
         Ok(proof)
     }
 

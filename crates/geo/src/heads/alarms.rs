@@ -1,0 +1,98 @@
+//! The alarms that this region has raised or adopted, and their distribution.
+//!
+//! An alarm goes to every peer, the accused one included. Each recipient verifies it and records it
+//! too, so all honest regions stop the faulty one, and a region learns of its own rollback.
+
+use std::sync::Arc;
+
+use zledger_types::{Alarm, Control, Genesis, Lane, Now, RegionId, RegionView};
+
+use crate::message::Message;
+use crate::output::Outputs;
+
+/// Alarms are never acknowledged, and are repeated at this interval.
+const BROADCAST_INTERVAL_MS: u64 = 1000;
+
+pub(crate) struct Alarms {
+    genesis: Arc<Genesis>,
+    region: RegionId,
+    /// Whether an alarm names the region, indexed by region.
+    is_named: Vec<bool>,
+    /// The alarms that other regions can verify.
+    portable: Vec<Arc<Alarm>>,
+    unproposed: Vec<Arc<Alarm>>,
+    next_broadcast_ms: u64,
+}
+
+impl Alarms {
+    pub fn new(genesis: Arc<Genesis>, region: RegionId, view: &RegionView) -> Self {
+        let mut alarms = Self {
+            genesis,
+            region,
+            is_named: vec![false; view.peers.len()],
+            portable: Vec::new(),
+            unproposed: Vec::new(),
+            next_broadcast_ms: 0,
+        };
+        view.peers.iter().filter_map(|peer| peer.alarm.clone()).for_each(|it| alarms.raise(it));
+        alarms.unproposed.clear();
+        alarms
+    }
+
+    /// Returns whether an alarm names `region` or this region.
+    pub fn is_stopped(&self, region: RegionId) -> bool {
+        self.is_named[region.index()] || self.is_named[self.region.index()]
+    }
+
+    /// Stops the channels with `alarm.region`, or all channels if that is this region.
+    pub fn raise(&mut self, alarm: impl Into<Arc<Alarm>>) {
+        let alarm = alarm.into();
+        let (region, kind) = (alarm.region, alarm.kind.as_str());
+        if std::mem::replace(&mut self.is_named[region.index()], true) {
+            return;
+        }
+        if region == self.region {
+            tracing::error!(
+                kind,
+                "this region contradicts its certified history; channels stopped"
+            );
+        } else {
+            tracing::error!(%region, kind, "a region contradicts its certified history");
+        }
+        if alarm.verify(&self.genesis).is_ok() {
+            self.portable.push(alarm.clone());
+            self.schedule_broadcast();
+        }
+        self.unproposed.push(alarm);
+    }
+
+    /// Adopts another region's alarm if its evidence is valid.
+    pub fn handle_alarm(&mut self, from: RegionId, alarm: Arc<Alarm>) {
+        if self.is_named.get(alarm.region.index()) == Some(&false) {
+            match alarm.verify(&self.genesis) {
+                Ok(()) => self.raise(alarm),
+                Err(error) => tracing::warn!(%from, %error, "dropped an alarm"),
+            }
+        }
+    }
+
+    pub fn schedule_broadcast(&mut self) {
+        self.next_broadcast_ms = 0;
+    }
+
+    /// Proposes new alarms, and sends the portable ones when they are due.
+    pub fn poll_output(&mut self, now: Now, outputs: &mut Outputs) {
+        for alarm in self.unproposed.drain(..) {
+            outputs.propose_control(Control::RaiseAlarm(alarm));
+        }
+        if now.monotonic_ms() < self.next_broadcast_ms {
+            return;
+        }
+        self.next_broadcast_ms = now.monotonic_ms() + BROADCAST_INTERVAL_MS;
+        for alarm in &self.portable {
+            for peer in self.genesis.region_ids().filter(|peer| *peer != self.region) {
+                outputs.send(peer, Lane::Control, &Message::Alarm(alarm.clone()));
+            }
+        }
+    }
+}
