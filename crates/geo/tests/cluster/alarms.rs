@@ -1,8 +1,12 @@
 //! A region that contradicts its signed history is stopped, and the others continue.
 
-use zledger_types::{AlarmKind, Head, RegionId};
+use std::sync::Arc;
 
-use crate::harness::Cluster;
+use zledger_types::{
+    Alarm, AlarmError, AlarmKind, AlarmProof, Amount, Head, PrefixProof, RegionId, Stream, Tree,
+};
+
+use crate::harness::{Cluster, ParcelEdit};
 
 const FAULTY: usize = 2;
 
@@ -10,18 +14,17 @@ fn get_alarm_kind(cluster: &Cluster, observer: usize) -> Option<AlarmKind> {
     cluster.regions[observer].view.peers[FAULTY].alarm.as_ref().map(|alarm| alarm.kind)
 }
 
-/// Checks the alarm of `observer`, and that regions 0 and 1 keep settling and checkpointing.
+/// Checks the alarm of `observer`, that every region records one, and that regions 0 and 1 keep
+/// settling and checkpointing.
 #[track_caller]
-fn check_alarm(cluster: &mut Cluster, observer: usize, expected_kind: AlarmKind) {
+fn check_alarm(cluster: &mut Cluster, observer: usize, expected_kind: AlarmKind) -> Arc<Alarm> {
     cluster.run_until(5000, |cluster| get_alarm_kind(cluster, observer).is_some());
     let peer = cluster.regions[observer].view.peers[FAULTY].clone();
     let alarm = peer.alarm.unwrap();
     assert_eq!(alarm.kind, expected_kind);
     assert_eq!(alarm.evidence.len(), if expected_kind == AlarmKind::InvalidHead { 1 } else { 2 });
-    for certified in &alarm.evidence {
-        assert_eq!(certified.head.region.index(), FAULTY);
-        certified.verify(&cluster.regions[observer].config.genesis).unwrap();
-    }
+    assert_eq!(alarm.region.index(), FAULTY);
+    alarm.verify(&cluster.regions[observer].config.genesis).unwrap();
     let number = cluster.get_checkpoint_number(0);
     cluster.submit_transfer(FAULTY, observer);
     cluster.submit_transfer(0, 1);
@@ -31,6 +34,8 @@ fn check_alarm(cluster: &mut Cluster, observer: usize, expected_kind: AlarmKind)
     let honest_link = &cluster.regions[0].view.peers[1];
     assert_eq!(honest_link.resolved_count, honest_link.sent_count);
     assert!(honest_link.alarm.is_none() && cluster.regions[1].view.peers[0].alarm.is_none());
+    assert!((0..3).all(|region| get_alarm_kind(cluster, region).is_some()));
+    alarm
 }
 
 /// Makes the leader of the faulty region send an altered copy of its last head.
@@ -60,6 +65,37 @@ fn rewrite_history(cluster: &mut Cluster, run_original: impl FnOnce(&mut Cluster
     let height = cluster.regions[FAULTY].view.height;
     run_original(cluster);
     cluster.restore_region(FAULTY, height);
+}
+
+fn submit_transfers(cluster: &mut Cluster, destination: usize, count: usize) {
+    (0..count).for_each(|_| cluster.submit_transfer(FAULTY, destination));
+}
+
+/// Makes regions 0 and 1 credit holds of different forks, each while it is cut off from the other
+/// for `duration_ms`.
+fn deliver_two_forks(cluster: &mut Cluster, duration_ms: u64) {
+    rewrite_history(cluster, |cluster| {
+        cluster.network.isolate_region(1);
+        submit_transfers(cluster, 0, 3);
+        cluster.run_until(1000, |it| it.regions[0].view.peers[FAULTY].decided_count == 3);
+        cluster.run_for(duration_ms);
+        cluster.network.isolate_region(0);
+    });
+    submit_transfers(cluster, 1, 2);
+    cluster.run_until(8000, |it| it.regions[1].view.peers[FAULTY].decided_count == 2);
+    cluster.run_for(duration_ms);
+    assert!((0..3).all(|region| get_alarm_kind(cluster, region).is_none()));
+}
+
+/// Edits the faulty region's two hold parcels for region 0, when only the first was delivered.
+fn edit_parcels(edit: ParcelEdit) -> Cluster {
+    let mut cluster = Cluster::start();
+    submit_transfers(&mut cluster, 0, 2);
+    cluster.drain_and_check(1000);
+    cluster.exclude_region(FAULTY);
+    submit_transfers(&mut cluster, 0, 2);
+    cluster.regions[FAULTY].parcel_edit = Some(edit);
+    cluster
 }
 
 #[test]
@@ -113,4 +149,126 @@ fn head_that_creates_money_raises_an_alarm() {
         head.totals.values_mut().for_each(|totals| totals.available += 1);
     });
     check_alarm(&mut cluster, 0, AlarmKind::InvalidHead);
+}
+
+#[test]
+fn restored_region_gets_no_vote_whichever_region_leads() {
+    // Isolating a region moves the global leadership away from it.
+    for (seed, absent) in (0..6).flat_map(|seed| (0..2).map(move |absent| (seed, absent))) {
+        let mut cluster = Cluster::new(3, 200, seed);
+        cluster.step_ms = 20;
+        cluster.network.isolate_region(0);
+        cluster.run_for(6000);
+        cluster.network.isolate_region(absent);
+        cluster.run_for(8000);
+        cluster.network.heal_links();
+        cluster.wait_for_covering_checkpoint(10_000);
+        rewrite_history(&mut cluster, |cluster| cluster.run_for(3000));
+        let restored = cluster.regions[FAULTY].view.global.clone();
+        check_alarm(&mut cluster, 0, AlarmKind::Rollback);
+        assert_eq!(cluster.regions[FAULTY].view.global, restored);
+    }
+}
+
+#[test]
+fn region_that_missed_the_lost_history_adopts_the_alarm() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(1);
+    rewrite_history(&mut cluster, |cluster| cluster.run_with_load(8000));
+    cluster.run_until(3000, |cluster| get_alarm_kind(cluster, FAULTY).is_some());
+    cluster.change_leader(0);
+    cluster.change_leader(FAULTY);
+    cluster.network.heal_links();
+    check_alarm(&mut cluster, 1, AlarmKind::Rollback);
+}
+
+#[test]
+fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
+    let mut cluster = Cluster::start();
+    deliver_two_forks(&mut cluster, 0);
+    cluster.network.cut_links(|_, high| high == FAULTY);
+    cluster.run_until(5000, |cluster| get_alarm_kind(cluster, 0).is_some());
+    cluster.network.heal_links();
+    let kind = get_alarm_kind(&cluster, 0).unwrap();
+    check_alarm(&mut cluster, 0, kind);
+    let checkpoint = cluster.regions[1].view.global.latest_checkpoint.clone().unwrap();
+    let books = checkpoint.cut.reconcile().unwrap();
+    assert_eq!(books.excluded_regions, [RegionId(FAULTY as u8)]);
+    let heads = checkpoint.cut.iter().take(2);
+    let available: u64 = heads.flat_map(|it| it.head.totals.values()).map(|it| it.available).sum();
+    let totals = books.totals.values().next().unwrap();
+    assert_eq!((totals.issued, totals.available), (available.into(), available.into()));
+}
+
+/// Two quorums of regions intersect only in the faulty one, so no protocol prevents this.
+#[test]
+fn channels_continue_after_each_fork_committed_checkpoints() {
+    let mut cluster = Cluster::start();
+    cluster.allow_divergent_checkpoints();
+    deliver_two_forks(&mut cluster, 8000);
+    cluster.network.heal_links();
+    cluster.run_until(5000, |it| (0..3).all(|region| get_alarm_kind(it, region).is_some()));
+    cluster.submit_transfer(0, 1);
+    cluster.submit_transfer(1, 0);
+    cluster.run_for(20_000);
+    assert!(cluster.regions[..2].iter().all(|region| region.is_drained()));
+}
+
+#[test]
+fn rewritten_stream_raises_a_fork_alarm() {
+    let mut cluster =
+        edit_parcels(|parcels| parcels[0].transfers[0].amount = Amount::new(1000).unwrap());
+    let alarm = check_alarm(&mut cluster, 0, AlarmKind::Fork);
+    let tree = Tree::Stream(RegionId(0), Stream::Holds);
+    assert!(matches!(alarm.proof, Some(AlarmProof::Prefix(actual, _)) if actual == tree));
+}
+
+#[test]
+fn parcel_that_the_state_machine_would_ignore_raises_an_alarm() {
+    let edits: [ParcelEdit; 3] = [
+        |parcels| parcels[1].transfers[1].credit_account = parcels[1].transfers[1].debit_account,
+        |parcels| parcels[1].transfers.clear(),
+        |parcels| parcels[1].first_sequence = u64::MAX,
+    ];
+    for edit in edits {
+        let alarm = check_alarm(&mut edit_parcels(edit), 0, AlarmKind::InvalidHead);
+        assert!(matches!(alarm.proof, Some(AlarmProof::Parcels(_))));
+    }
+}
+
+#[test]
+fn parcels_that_overlap_raise_an_alarm() {
+    let mut cluster = Cluster::start();
+    cluster.exclude_region(FAULTY);
+    submit_transfers(&mut cluster, 0, 600);
+    cluster.regions[FAULTY].parcel_edit = Some(|parcels| parcels[1].first_sequence -= 1);
+    cluster.run_until(1000, |cluster| cluster.regions[0].view.peers[FAULTY].decided_count > 0);
+    check_alarm(&mut cluster, 0, AlarmKind::InvalidHead);
+}
+
+#[test]
+fn evidence_from_an_honest_chain_proves_nothing() {
+    let mut cluster = Cluster::start();
+    let get_head = |cluster: &Cluster| cluster.regions[FAULTY].cut.0[FAULTY].clone().unwrap();
+    let old = get_head(&cluster);
+    cluster.run_with_load(1000);
+    let new = get_head(&cluster);
+    let (region, genesis) = (RegionId(FAULTY as u8), &cluster.regions[0].config.genesis);
+    let valid = cluster.regions[FAULTY].prove_prefix(old.head.height(), new.head.height());
+    let damaged = PrefixProof { root: new.head.blocks.root, ..valid.clone() };
+    let proofs = [valid, damaged].map(|proof| Some(AlarmProof::Prefix(Tree::Blocks, proof)));
+    for kind in [AlarmKind::Fork, AlarmKind::Rollback, AlarmKind::InvalidHead] {
+        for heads in [&[&old, &new][..], &[&new, &old], &[&new, &new], &[&new], &[]] {
+            for proof in proofs.iter().cloned().chain([None]) {
+                let evidence = heads.iter().copied().cloned().collect();
+                let alarm = Alarm { region, kind, evidence, proof };
+                assert_eq!(alarm.verify(genesis), Err(AlarmError::Unproven(kind)));
+            }
+        }
+    }
+    let mut unsigned = Arc::unwrap_or_clone(new);
+    unsigned.head.channels.clear();
+    let evidence = vec![Arc::new(unsigned)];
+    let alarm = Alarm { region, kind: AlarmKind::InvalidHead, evidence, proof: None };
+    assert!(matches!(alarm.verify(genesis), Err(AlarmError::Signature(_))));
 }

@@ -14,6 +14,7 @@ use zledger_geo::GatewayOutput;
 use zledger_types::{BankId, Genesis, Now, RegionId, Signer, SigningKey};
 
 use self::checker::Checker;
+pub use self::history::ParcelEdit;
 pub use self::network::Faults;
 use self::network::{Network, NetworkEvent};
 pub use self::region::Region;
@@ -101,7 +102,17 @@ impl Cluster {
         let now = self.get_now();
         self.regions[region].restore_backup(height, now);
         self.network.close_sessions(region, self.time_ms);
+        self.exclude_region(region);
+    }
+
+    /// Stops checking `region`, whose heads will contradict each other.
+    pub fn exclude_region(&mut self, region: usize) {
         self.checker.exclude_region(region);
+    }
+
+    /// Stops checking that all regions derive the same checkpoints.
+    pub fn allow_divergent_checkpoints(&mut self) {
+        self.checker.is_divergence_allowed = true;
     }
 
     pub fn run_step(&mut self) {

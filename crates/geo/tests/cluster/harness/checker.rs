@@ -19,6 +19,7 @@ pub struct Checker {
     checkpoint_hashes: BTreeMap<u64, Hash>,
     /// A region whose history was rewritten.
     excluded_region: Option<usize>,
+    pub is_divergence_allowed: bool,
 }
 
 struct Progress {
@@ -36,6 +37,7 @@ impl Checker {
             transfer_count: 0,
             checkpoint_hashes: BTreeMap::new(),
             excluded_region: None,
+            is_divergence_allowed: false,
         }
     }
 
@@ -72,7 +74,8 @@ impl Checker {
         assert!(!execution.results.commands.contains(&CommandResult::Ignored));
         let block = region.log.last().unwrap();
         execution.results.visit_events(block, |event| self.check_event(index, &event));
-        if execution.seal.is_some() {
+        // After an alarm, a recorded head can depend on another fork of the faulty region.
+        if execution.seal.is_some() && region.view.peers.iter().all(|peer| peer.alarm.is_none()) {
             region.cut.reconcile().expect("recorded heads are closed under dependencies");
         }
         for checkpoint in &execution.checkpoints {
@@ -82,7 +85,8 @@ impl Checker {
                 checkpoint.cut.reconcile().expect("a checkpoint is a consistent cut");
                 hash
             });
-            assert_eq!(*first_hash, hash, "regions disagree on checkpoint {}", checkpoint.number);
+            let is_expected = *first_hash == hash || self.is_divergence_allowed;
+            assert!(is_expected, "regions disagree on checkpoint {}", checkpoint.number);
         }
     }
 
@@ -97,6 +101,9 @@ impl Checker {
 
     fn check_event(&mut self, region: usize, event: &Event) {
         match event {
+            // The sequence numbers of a rewritten region do not match the submitted transfers.
+            Event::Decision { transfer, .. }
+                if self.excluded_region == Some(transfer.debit_account.region().index()) => {}
             Event::Decision { sequence, transfer, refusal } => {
                 let corridor = (transfer.debit_account.region().index(), region);
                 let progress = self.get_progress(corridor, *sequence);

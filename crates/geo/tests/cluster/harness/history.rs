@@ -10,7 +10,10 @@ use bytes::Bytes;
 use zledger_geo::GatewayStore;
 use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::{Execution, Ledger, Outbox};
-use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
+use zledger_types::encoding::Format;
+use zledger_types::{Checkpoint, Hash, HoldParcel, PrefixProof, RegionId, Stream, Tree, TreeHead};
+
+pub type ParcelEdit = fn(&mut [HoldParcel]);
 
 #[derive(Clone, Default)]
 pub struct History(Rc<RefCell<Files>>);
@@ -31,6 +34,22 @@ impl History {
         files.headers.push(execution.header_hash);
         files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
         files.first_hold_indexes = ledger.get_first_unresolved_parcels();
+    }
+
+    /// Edits the hold parcels for `peer`, and rebuilds their tree.
+    pub fn rewrite_holds(&self, peer: RegionId, edit_parcels: ParcelEdit) {
+        let streams = &mut self.0.borrow_mut().streams;
+        let (parcels, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
+        let mut decoded: Vec<_> =
+            parcels.iter().map(|it| HoldParcel::decode(it).unwrap()).collect();
+        edit_parcels(&mut decoded);
+        *parcels = decoded.iter().map(|parcel| parcel.encode().into()).collect();
+        *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
+    }
+
+    pub fn get_hold_tree(&self, peer: RegionId) -> TreeHead {
+        let streams = &self.0.borrow().streams;
+        streams.get(&(peer, Stream::Holds)).map(|(_, tree)| tree.head()).unwrap_or_default()
     }
 }
 

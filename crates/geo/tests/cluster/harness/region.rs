@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
+use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Command, Currency, Cut, Genesis, Head,
-    LinkSettings, Now, RegionId, RegionView, Request, Signer, SupplyChange, Transfer, TransferId,
+    LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer, SupplyChange, Transfer,
+    TransferId, Tree,
 };
 
-use super::history::History;
+use super::history::{History, ParcelEdit};
 use super::{NetworkEvent, Random};
 
 pub const OPENING_BALANCE: u64 = 1_000_000_000;
@@ -40,6 +41,8 @@ pub struct Region {
     /// While set, blocks include no deliveries, as under a pacer without budget.
     pub is_replay_paused: bool,
     pub pending: Block,
+    /// Applied to the holds for region 0 at the next seal. Heads then commit to the result.
+    pub parcel_edit: Option<ParcelEdit>,
     history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
@@ -70,6 +73,7 @@ impl Region {
             cut: Cut::new(view.peers.len()),
             is_replay_paused: false,
             pending: Block::default(),
+            parcel_edit: None,
             deposed: None,
             sealed_at_ms: 0,
             has_open_parcels: true,
@@ -145,10 +149,19 @@ impl Region {
         if let Some(seal) = &execution.seal {
             (self.sealed_at_ms, self.has_open_parcels) = (now.monotonic_ms(), false);
             self.cut = self.view.foreign_heads.clone();
-            self.cut.raise(&self.certify_head(seal.head.clone()));
+            if let Some(edit_parcels) = self.parcel_edit.take() {
+                self.history.rewrite_holds(RegionId(0), edit_parcels);
+            }
+            let mut head = seal.head.clone();
+            head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
+            self.cut.raise(&self.certify_head(head));
             self.gateway.handle_head(now, self.cut.clone());
         }
         Some(execution)
+    }
+
+    pub fn prove_prefix(&self, old_height: u64, new_height: u64) -> PrefixProof {
+        self.history.prove_prefix(Tree::Blocks, old_height, new_height).unwrap()
     }
 
     pub fn certify_head(&self, head: Head) -> Arc<CertifiedHead> {
