@@ -5,6 +5,7 @@
 //! documents accept them, so that an old client works with a newer server.
 
 mod account;
+mod audit;
 mod batch;
 mod checkpoint;
 mod outcome;
@@ -15,6 +16,8 @@ mod supply;
 mod transfer;
 
 pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, StatusChangeRequest};
+pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
+pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
 pub use batch::{AccountLookup, TransferLookup};
 pub use batch::{Batch, BatchReply, BatchResult, LookupReply, ReceiptMode};
 pub use checkpoint::{ChannelReport, Checkpoint, Head, Reconciliation, Tally, Totals};
@@ -56,5 +59,6 @@ display_as_json_name!(
     ProblemCode,
     Reason,
     ReplicaRole,
-    StepKind
+    StepKind,
+    TreeName
 );

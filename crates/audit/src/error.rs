@@ -3,7 +3,7 @@
 use zledger_api::{Position, RegionName};
 use zledger_merkle::ProofError;
 use zledger_types::encoding::DecodeError;
-use zledger_types::{CutError, Hash, ReceiptError, RegionId};
+use zledger_types::{AlarmError, CutError, Hash, ReceiptError, RegionId, SignatureError};
 
 /// The reason why a document does not prove what it says. Steps and results count from 0.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +41,14 @@ pub enum AuditError {
     MissingPosition,
     #[error("the event at the result's position is neither a request nor a decision")]
     UnexpectedEvent,
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Alarm(#[from] AlarmError),
+    #[error("the evidence proves no fault: {0}")]
+    NoFault(&'static str),
+    #[error("the evidence has an invalid proof: {0}")]
+    Proof(#[from] ProofError),
     #[error("results[{index}]: {cause}")]
     BatchResult { index: usize, cause: Box<AuditError> },
 }

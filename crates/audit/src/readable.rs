@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use zledger_api as api;
 use zledger_types::encoding::Format;
-use zledger_types::{AccountId, Reason, RegionId, Transfer};
+use zledger_types::{AccountId, Genesis, Reason, RegionId, Transfer};
 
 use crate::AuditError;
 
@@ -51,6 +51,15 @@ pub fn convert_reason(reason: Reason) -> api::Reason {
 
 pub fn decode_evidence<T: Format + DeserializeOwned>(base64: &str) -> Result<T, AuditError> {
     Ok(T::decode(&BASE64_STANDARD.decode(base64).map_err(AuditError::Base64)?)?)
+}
+
+pub fn encode_base64(value: &impl Format) -> String {
+    BASE64_STANDARD.encode(value.encode())
+}
+
+/// Returns the name of `region`, which is in `genesis`.
+pub fn get_region_name(genesis: &Genesis, region: RegionId) -> &str {
+    &genesis.regions()[region.index()].name
 }
 
 /// Fails with the path of the first JSON value in which `actual` and `expected` differ.

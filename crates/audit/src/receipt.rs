@@ -1,17 +1,22 @@
 //! Verifies a saved API reply against the trust root.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use jiff::Timestamp;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use zledger_api::{self as api, OutcomeStatus};
-use zledger_types::{Event, Genesis, Outcome, Reason, Receipt, Request};
+use zledger_merkle::hash_leaf;
+use zledger_types::encoding::Format;
+use zledger_types::{Event, Genesis, Hash, Outcome, Reason, Receipt, ReceiptError, Request};
 
 use crate::AuditError;
 use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
 use crate::request::{Content, describe_request};
+
+/// Bounds the cache at about 140 MB.
+const MAX_CACHED_SIGNATURE_COUNT: usize = 3 << 20;
 
 /// The JSON reply to a write, to a batch of writes, or to a read of one transfer.
 #[derive(Clone, Debug, Deserialize)]
@@ -82,8 +87,57 @@ impl fmt::Display for ProvenEvent {
 /// Verifies every receipt in `reply`, and that each recorded result equals its receipt's event.
 /// Batch items that failed by themselves have no receipt, and are skipped.
 pub fn verify_reply(reply: &SavedReply, genesis: &Genesis) -> Result<Vec<ProvenEvent>, AuditError> {
-    let names = RegionNames(genesis.regions().iter().map(|region| region.name.as_str()).collect());
-    let mut verifier = Verifier { genesis, names, receipts: BTreeMap::new() };
+    ReplyVerifier::new(genesis).verify_reply(reply)
+}
+
+/// Verifies a sequence of replies, and each block's signature only once.
+pub struct ReplyVerifier<'a> {
+    genesis: &'a Genesis,
+    /// The hashes of the verified pairs of header and signature.
+    verified: HashSet<Hash>,
+    new_receipts: Vec<Receipt>,
+}
+
+impl<'a> ReplyVerifier<'a> {
+    /// Returns a verifier that trusts the keys of `genesis`.
+    pub fn new(genesis: &'a Genesis) -> Self {
+        Self { genesis, verified: HashSet::new(), new_receipts: Vec::new() }
+    }
+
+    /// See [`verify_reply`].
+    pub fn verify_reply(&mut self, reply: &SavedReply) -> Result<Vec<ProvenEvent>, AuditError> {
+        let (genesis, receipts) = (self.genesis, BTreeMap::new());
+        let names = RegionNames(genesis.regions().iter().map(|it| it.name.as_str()).collect());
+        verify_results(reply, Verifier { genesis, names, receipts, blocks: self })
+    }
+
+    /// Removes the first receipt of each signed block that was verified since the last call.
+    /// Checking these against a chain checks all the others too.
+    pub fn take_new_receipts(&mut self) -> Vec<Receipt> {
+        std::mem::take(&mut self.new_receipts)
+    }
+
+    fn verify_receipt(&mut self, receipt: &Receipt) -> Result<(), ReceiptError> {
+        let (digest, signature) = (receipt.header.compute_hash(), &receipt.signature);
+        let key =
+            hash_leaf(&[&digest.0[..], &[signature.replica], &signature.r, &signature.s].concat());
+        if self.verified.contains(&key) {
+            return receipt.verify_events();
+        }
+        receipt.verify(self.genesis)?;
+        if self.verified.len() == MAX_CACHED_SIGNATURE_COUNT {
+            self.verified.clear();
+        }
+        self.verified.insert(key);
+        self.new_receipts.push(receipt.clone());
+        Ok(())
+    }
+}
+
+fn verify_results(
+    reply: &SavedReply,
+    mut verifier: Verifier,
+) -> Result<Vec<ProvenEvent>, AuditError> {
     reply.receipts.iter().try_for_each(|receipt| verifier.add_receipt(receipt))?;
     let Some(results) = &reply.results else {
         return Ok(vec![verifier.verify_result(&reply.single)?]);
@@ -98,17 +152,19 @@ pub fn verify_reply(reply: &SavedReply, genesis: &Genesis) -> Result<Vec<ProvenE
     if events.is_empty() { Err(AuditError::NoResult) } else { Ok(events) }
 }
 
-struct Verifier<'a> {
+/// Verifies one reply.
+struct Verifier<'a, 'b> {
+    blocks: &'b mut ReplyVerifier<'a>,
     genesis: &'a Genesis,
     names: RegionNames<'a>,
     /// The verified shared receipts, by the region, height and index of their first event.
     receipts: BTreeMap<(api::RegionName, u64, u32), Receipt>,
 }
 
-impl Verifier<'_> {
-    fn decode_receipt(&self, base64: &str) -> Result<Receipt, AuditError> {
+impl Verifier<'_, '_> {
+    fn decode_receipt(&mut self, base64: &str) -> Result<Receipt, AuditError> {
         let receipt: Receipt = decode_evidence(base64)?;
-        receipt.verify(self.genesis).map_err(AuditError::Receipt)?;
+        self.blocks.verify_receipt(&receipt).map_err(AuditError::Receipt)?;
         Ok(receipt)
     }
 
@@ -122,7 +178,7 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    fn verify_result(&self, result: &SavedResult) -> Result<ProvenEvent, AuditError> {
+    fn verify_result(&mut self, result: &SavedResult) -> Result<ProvenEvent, AuditError> {
         let position = result.position.as_ref().ok_or(AuditError::MissingPosition)?;
         let own_receipt = result.receipt.as_deref().map(|r| self.decode_receipt(r)).transpose()?;
         let key = |index| (position.region.clone(), position.height, index);

@@ -1,17 +1,29 @@
-//! `zledger audit`: verifies proofs and receipts offline.
+//! `zledger audit`: the auditor's commands, and what they share.
+
+mod evidence;
+mod proof;
+mod receipts;
+mod watch;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use serde::de::DeserializeOwned;
-use zledger_audit::{ProvenTransfer, SavedReply, verify_proof_document, verify_reply};
-use zledger_types::Hash;
+use serde_json::json;
+use tokio::runtime::Runtime;
+use zledger_audit::{Cluster, Failure, Finding};
+use zledger_client::ClientConfig;
+use zledger_config::{ClusterFile, load_trust_root, write_json};
 
 /// Several times the size of the reply to the largest batch.
 const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
+/// The exit status after a finding. Any other failure has status 1, and a usage error status 2.
+const FINDING_EXIT_STATUS: i32 = 3;
+/// An auditor may be far from every region, and gains nothing from a quick failover.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The arguments of `zledger audit`.
 #[derive(Args)]
@@ -23,105 +35,94 @@ pub struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Verify a transfer's inclusion proof against a checkpoint root, offline
-    VerifyProof(ProofArguments),
-    /// Verify the receipts in saved API replies against the trust root, offline
-    VerifyReceipt(ReceiptArguments),
+    VerifyProof(proof::Arguments),
+    /// Verify the receipts in saved API replies offline, and optionally against the present chain
+    VerifyReceipt(receipts::Arguments),
+    /// Verify an evidence file offline. Exits with 3 if it proves a fault, and 1 if it is invalid
+    VerifyEvidence(evidence::Arguments),
+    /// Follow all regions, and detect forks and rollbacks
+    Watch(watch::Arguments),
 }
 
+/// How a command calls the cluster.
 #[derive(Args)]
-struct ProofArguments {
-    /// The reply of GET /v1/transfers/{id}/proof, or - for standard input
-    file: PathBuf,
-    /// The root of the proof's checkpoint, from a source that you trust
-    #[arg(long, value_name = "HEX")]
-    root: Hash,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+struct ConnectionOptions {
+    /// A credential of the cluster file [default: auditor, or the file's first]
+    #[arg(long, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
+    credential: Option<String>,
+    /// Stop waiting for a reply after this many seconds
+    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
 }
 
-#[derive(Args)]
-struct ReceiptArguments {
-    /// One or more saved replies, single or batch, or - for standard input
-    file: PathBuf,
-    /// The ledger's trust-root.json
-    #[arg(long, value_name = "FILE")]
-    trust_root: PathBuf,
-    /// Print one JSON line for each verified result
-    #[arg(long)]
-    json: bool,
+impl ConnectionOptions {
+    /// Uses the trust root that the cluster file names unless `trust_root` is given.
+    fn open_cluster(&self, path: &Path, trust_root: Option<&Path>) -> Result<Cluster> {
+        let path = if path.is_dir() { &path.join(ClusterFile::FILE_NAME) } else { path };
+        let file = ClusterFile::load(path)?;
+        let first_credential = file.credentials.keys().next().map(String::as_str);
+        let default_credential =
+            first_credential.filter(|_| !file.credentials.contains_key("auditor"));
+        let credential = self.credential.as_deref().or(default_credential).unwrap_or("auditor");
+        let config = ClientConfig {
+            timeout: Duration::from_secs(self.timeout.into()),
+            liveness_timeout: LIVENESS_TIMEOUT,
+            ..ClientConfig::from_cluster_file(&file, credential)?
+        };
+        Cluster::new(&config, load_trust_root(trust_root.unwrap_or(&file.trust_root))?)
+    }
 }
 
 /// Runs `zledger audit`.
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
-    match arguments.command {
-        Command::VerifyProof(arguments) => verify_proof(&arguments, &mut output)?,
-        Command::VerifyReceipt(arguments) => verify_receipts(&arguments, &mut output)?,
-    }
-    Ok(output.flush()?)
-}
-
-fn verify_proof(arguments: &ProofArguments, output: &mut impl Write) -> Result<()> {
-    let name = arguments.file.display();
-    let document = serde_json::from_reader(open_input(&arguments.file)?.take(MAX_DOCUMENT_BYTES))
-        .with_context(|| format!("{name} is not a proof document"))?;
-    let proven = verify_proof_document(&document, arguments.root)
-        .with_context(|| format!("the proof in {name} is invalid"))?;
-    match arguments.json {
-        true => writeln!(output, "{}", serde_json::to_string_pretty(&proven)?)?,
-        false => write_proven_transfer(output, &proven)?,
+    let findings = match arguments.command {
+        Command::VerifyProof(arguments) => proof::run(&arguments, &mut output).map(|()| Vec::new()),
+        Command::VerifyReceipt(arguments) => receipts::run(&arguments, &mut output),
+        Command::VerifyEvidence(arguments) => evidence::run(&arguments, &mut output),
+        Command::Watch(arguments) => watch::run(&arguments, &mut output),
+    };
+    output.flush()?;
+    let findings = findings?;
+    findings.iter().for_each(|finding| eprintln!("finding: {finding}"));
+    if !findings.is_empty() {
+        std::process::exit(FINDING_EXIT_STATUS);
     }
     Ok(())
 }
 
-fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io::Result<()> {
-    let mut write_row = |label: &str, value: String| writeln!(output, "{label:<12}{value}");
-    let transfer = &proven.transfer;
-    write_row("verified", format!("transfer {}", transfer.id))?;
-    write_row("amount", format!("{} {}", transfer.amount, transfer.currency))?;
-    write_row("accounts", format!("{} -> {}", transfer.debit_account, transfer.credit_account))?;
-    if let Some(reference) = &transfer.reference {
-        write_row("reference", format!("{reference:?}"))?;
+/// Returns the finding of `failure`, after printing it if `json` is set.
+fn report_failure(failure: Failure, json: bool, output: &mut impl Write) -> Result<Vec<Finding>> {
+    let findings = match failure {
+        Failure::Finding(finding) => vec![*finding],
+        Failure::Incomplete(error) => return Err(error),
+    };
+    if json {
+        writeln!(output, "{}", json!({"findings": findings}))?;
     }
-    if let Some(deadline) = transfer.deadline {
-        write_row("deadline", deadline.to_string())?;
-    }
-    let reason = proven.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
-    write_row("status", format!("{}{reason}", proven.status))?;
-    for step in &proven.steps {
-        let position = format!("{} at height {}, index {}", step.region, step.height, step.index);
-        write_row(&step.kind.to_string(), position)?;
-    }
-    for region in &proven.unavailable_regions {
-        write_row("omitted", format!("the decision in {region}, which was unreachable"))?;
-    }
-    write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
-    write_row("root", proven.root.to_string())?;
-    write_row("ledger", proven.ledger.to_string())
+    Ok(findings)
 }
 
-fn verify_receipts(arguments: &ReceiptArguments, output: &mut impl Write) -> Result<()> {
-    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
-    let mut input = open_input(&arguments.file)?;
-    let mut result_count = 0;
-    for number in 1_u64.. {
-        let locate_reply = || format!("reply {number} in {}", arguments.file.display());
-        let reply = read_next_document::<SavedReply>(&mut input).with_context(locate_reply)?;
-        let Some(reply) = reply else { break };
-        for event in verify_reply(&reply, &genesis).with_context(locate_reply)? {
-            match arguments.json {
-                true => writeln!(output, "{}", serde_json::to_string(&event)?)?,
-                false => writeln!(output, "{event}")?,
-            }
-            result_count += 1;
+/// Writes the first evidence of `findings` to `path`, and each further one to `path.N`.
+fn save_evidence(findings: &[Finding], path: &Path) {
+    for (index, document) in findings.iter().filter_map(|it| it.evidence.as_ref()).enumerate() {
+        let path = if index == 0 { path } else { &path.with_added_extension(index.to_string()) };
+        match write_json(path, document) {
+            Ok(()) => eprintln!("evidence: {}", path.display()),
+            // The region may never sign the same again, so the evidence must not be lost.
+            Err(error) => eprintln!("error: {error}\nevidence: {}", json!(document)),
         }
     }
-    ensure!(result_count > 0, "{} contains no reply", arguments.file.display());
-    if !arguments.json {
-        writeln!(output, "verified results: {result_count}; ledger {}", genesis.id())?;
-    }
-    Ok(())
+}
+
+fn get_evidence_path(chosen: &Option<PathBuf>, input: &Path) -> PathBuf {
+    let input = if input == Path::new("-") { Path::new("stdin") } else { input };
+    chosen.clone().unwrap_or_else(|| input.with_added_extension("evidence.json"))
+}
+
+fn create_runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }
 
 fn open_input(path: &Path) -> Result<Box<dyn BufRead>> {
@@ -130,10 +131,4 @@ fn open_input(path: &Path) -> Result<Box<dyn BufRead>> {
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     Ok(Box::new(BufReader::new(file)))
-}
-
-/// Reads one JSON object from a sequence of them, or returns `None` at the end of `input`.
-fn read_next_document<T: DeserializeOwned>(input: impl Read) -> Result<Option<T>> {
-    let deserializer = serde_json::Deserializer::from_reader(input.take(MAX_DOCUMENT_BYTES));
-    deserializer.into_iter().next().transpose().context("expected a JSON reply of up to 64 MiB")
 }

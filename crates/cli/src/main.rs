@@ -39,7 +39,7 @@ enum Command {
     Status(client::status::Arguments),
     /// Print the reconciliation report and check its equations
     Reconcile(client::reconcile::Arguments),
-    /// Verify proofs and receipts
+    /// Verify proofs and receipts, watch the chains, and export and replay the history
     Audit(audit::Arguments),
     /// Run a local cluster and inject faults into it
     Dev(dev::Arguments),

@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod audit;
 mod client;
 mod config;
 mod connection;

@@ -48,7 +48,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), ConfigError
 }
 
 /// Parses the JSON file at `path`.
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     serde_json::from_slice(&read_file(path)?).with_path(path)
 }
 

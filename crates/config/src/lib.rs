@@ -20,7 +20,7 @@ pub use authority::CertificateAuthority;
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
-pub use files::{Access, write_file, write_json};
+pub use files::{Access, read_json, write_file, write_json};
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,
 };

@@ -14,12 +14,13 @@ pub(crate) enum Operation {
     SendTransfer,
     ChangeSupply,
     ReadTransfer,
+    ExportBlocks,
 }
 
 /// Checks the role alone. A bank is further limited by [`can_access_account`] and
 /// [`can_read_transfer`].
 pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<()> {
-    use Principal::{Bank, Operator, Treasury};
+    use Principal::{Auditor, Bank, Operator, Treasury};
 
     let is_bank = matches!(principal, Bank(_));
     let (is_permitted, rule) = match operation {
@@ -32,6 +33,7 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ChangeSupply => {
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
+        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
         Operation::ReadTransfer => {
             (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")
         }

@@ -1,8 +1,11 @@
 //! The interface between the HTTP layer and a replica.
 
+use std::{ops::RangeInclusive, sync::Arc};
+
 use zledger_types::{
-    Account, AccountId, Acknowledgement, BankId, Position, PublishedCheckpoint, PublishedProof,
-    Receipt, ReceiptMode, RemoteAccount, ReplicaStatus, Request, ServiceError, TransferId,
+    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, Hash, HeaderProof,
+    Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, TransferId,
     TransferRecord,
 };
 
@@ -48,4 +51,25 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the checkpoint `number`, by default the latest.
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint>;
+
+    /// Reads the region's latest certified head.
+    fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>>;
+
+    /// Signs, with `nonce`, the trees of everything that was committed before this call.
+    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedStatement>;
+
+    /// Proves the headers at `heights`, each from 1 to `size`, in the tree of `size` blocks.
+    fn prove_headers(&self, heights: Vec<u64>, size: u64) -> impl Reply<Vec<HeaderProof>>;
+
+    /// Proves the prefixes of `old_sizes`, each from 1 to `new_size`, in `tree` of that size.
+    fn prove_prefixes(
+        &self,
+        tree: AuditTree,
+        old_sizes: Vec<u64>,
+        new_size: u64,
+    ) -> impl Reply<Vec<PrefixProof>>;
+
+    /// Encodes the page of the first leaves of `tree` in `range`, which is not empty and counts
+    /// from 1.
+    fn read_page(&self, tree: AuditTree, range: RangeInclusive<u64>) -> impl Reply<Vec<u8>>;
 }

@@ -6,7 +6,7 @@ use utoipa::{
 };
 use zledger_api as api;
 
-use crate::routes::{accounts, checkpoints, monitoring, supply, transfers};
+use crate::routes::{accounts, audit, checkpoints, monitoring, supply, transfers};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -35,13 +35,19 @@ use crate::routes::{accounts, checkpoints, monitoring, supply, transfers};
         checkpoints::get_latest_checkpoint,
         checkpoints::get_checkpoint,
         checkpoints::get_reconciliation,
+        audit::get_head,
+        audit::get_statement,
+        audit::get_headers,
+        audit::get_consistency,
+        audit::export_checkpoints,
+        audit::export_blocks,
         monitoring::get_status,
         monitoring::get_metrics,
         monitoring::check_health,
         monitoring::check_readiness,
         monitoring::get_openapi,
     ),
-    components(schemas(api::Problem, api::ReceiptMode)),
+    components(schemas(api::Problem, api::ReceiptMode, api::TreeName)),
     security(("mutual_tls" = [])),
     modifiers(&CommonParts)
 )]

@@ -234,7 +234,7 @@ impl Renderer {
         self.genesis.format_account_id(id).into()
     }
 
-    fn get_name(&self, region: RegionId) -> api::RegionName {
+    pub fn get_name(&self, region: RegionId) -> api::RegionName {
         self.genesis.regions()[region.index()].name.as_str().into()
     }
 }
@@ -257,7 +257,7 @@ pub(crate) fn convert_time(unix_ms: u64) -> Timestamp {
     time.unwrap_or(Timestamp::MAX)
 }
 
-fn encode_base64(value: &impl Format) -> String {
+pub(crate) fn encode_base64(value: &impl Format) -> String {
     BASE64_STANDARD.encode(value.encode())
 }
 

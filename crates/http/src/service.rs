@@ -16,6 +16,7 @@ use crate::{
     guard::Pools,
     metrics::Metrics,
     render::{Renderer, encode_json},
+    routes::audit::Throttle,
     validate::{ValidateWrite, Validator, validate_list},
 };
 
@@ -33,6 +34,8 @@ pub(crate) struct Service<B> {
     pub renderer: Renderer,
     pub pools: Pools,
     pub metrics: Metrics,
+    pub proof_throttle: Throttle,
+    pub export_throttle: Throttle,
     genesis: Arc<Genesis>,
     leader_headers: Vec<Option<HeaderValue>>,
     blocking_threads: Arc<Semaphore>,
@@ -49,6 +52,8 @@ impl<B: Backend> Service<B> {
             renderer: Renderer { genesis: genesis.clone(), region },
             pools: Pools::new(),
             metrics: Metrics::new(),
+            proof_throttle: Throttle::new(),
+            export_throttle: Throttle::new(),
             genesis,
             blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
-use zledger_types::{AccountId, EventProof, Lane, RegionId, RemoteAccount, RequestKey};
+use zledger_types::{
+    AccountId, CertifiedHead, EventProof, Lane, RegionId, RemoteAccount, RequestKey,
+};
 
 use crate::context::Context;
 use crate::gateway_host::RoutedMessage;
@@ -25,6 +27,8 @@ pub struct Address {
 pub enum Call {
     /// Reads the mirror of an account at this readable checkpoint or a later one.
     ReadMirror(AccountId, u64),
+    /// Reads the highest head that the callee certified as a leader.
+    ReadCertifiedHead,
     /// Proves the callee's events of a transfer.
     ProveSteps {
         /// The callee's part in the transfer.
@@ -45,6 +49,8 @@ pub enum CallResult {
     Unavailable,
     /// See [`Call::ReadMirror`].
     Account(RemoteAccount),
+    /// See [`Call::ReadCertifiedHead`].
+    CertifiedHead(Arc<CertifiedHead>),
     /// See [`Call::ProveSteps`].
     Steps(Vec<EventProof>),
 }
@@ -57,6 +63,8 @@ impl Call {
                 .mirror
                 .read(id, checkpoint)?
                 .map_or(CallResult::Unavailable, CallResult::Account),
+            Self::ReadCertifiedHead => (context.certified_head.lock().clone())
+                .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.covers(height) {

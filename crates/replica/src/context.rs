@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
-use zledger_types::{Genesis, RegionId, Signer};
+use zledger_types::{CertifiedHead, Genesis, RegionId, Signer};
 
 use crate::Settings;
 use crate::history::History;
@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub consensus_status: Mutex<Status>,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
+    /// The highest head that this replica certified as a leader.
+    pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     pub is_updating_mirror: AtomicBool,

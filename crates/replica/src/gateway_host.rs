@@ -168,6 +168,7 @@ impl GatewayHost {
         let head = cut.get_head(context.region()).expect("the certifier adds this region's head");
         let round_trips_ms: Vec<_> =
             context.genesis.region_ids().map(|region| gateway.get_rtt_ms(region)).collect();
+        context.certified_head.lock().clone_from(&cut.0[context.region().index()]);
         context.round_trips_ms.lock().clone_from(&round_trips_ms);
         let (height, digest) = (head.height(), head.compute_hash());
         let message = SealMessage::Certified { height, digest, round_trips_ms };

@@ -1,10 +1,14 @@
 //! The adapter between the HTTP API and a replica's service.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use zledger_http::{Backend, Reply};
 use zledger_replica::Service;
 use zledger_types::{
-    Account, AccountId, Acknowledgement, BankId, Position, PublishedCheckpoint, PublishedProof,
-    Receipt, ReceiptMode, RemoteAccount, ReplicaStatus, Request, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, Hash, HeaderProof,
+    Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RemoteAccount, ReplicaStatus, Request, SignedStatement, TransferId, TransferRecord,
 };
 
 use crate::ports::ServerPorts;
@@ -55,5 +59,30 @@ impl Backend for ServiceBackend {
 
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint> {
         self.0.read_checkpoint(number)
+    }
+
+    fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {
+        self.0.read_certified_head()
+    }
+
+    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedStatement> {
+        self.0.sign_statement(nonce)
+    }
+
+    fn prove_headers(&self, heights: Vec<u64>, size: u64) -> impl Reply<Vec<HeaderProof>> {
+        self.0.prove_headers(heights, size)
+    }
+
+    fn prove_prefixes(
+        &self,
+        tree: AuditTree,
+        old_sizes: Vec<u64>,
+        new_size: u64,
+    ) -> impl Reply<Vec<PrefixProof>> {
+        self.0.prove_prefixes(tree, old_sizes, new_size)
+    }
+
+    fn read_page(&self, tree: AuditTree, range: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
+        self.0.read_page(tree, range)
     }
 }

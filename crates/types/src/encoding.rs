@@ -37,6 +37,15 @@ pub enum Tag {
     RoutedMessage = 24,
     RelayedEnvelope = 23,
     Alarm = 32,
+    CertifiedHead = 41,
+    Statement = 33,
+    SignedStatement = 34,
+    Challenge = 35,
+    Witness = 36,
+    Evidence = 37,
+    BlockPage = 38,
+    CheckpointPage = 39,
+    ReplayState = 40,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -139,6 +139,10 @@ pub struct CertifiedHead {
     pub signatures: Vec<ReplicaSignature>,
 }
 
+impl Format for CertifiedHead {
+    const TAG: Tag = Tag::CertifiedHead;
+}
+
 impl CertifiedHead {
     /// Checks that a majority of distinct replicas signed the head.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {

@@ -8,6 +8,7 @@
 
 mod account;
 mod alarm;
+mod audit;
 mod block;
 mod channel;
 mod checkpoint;
@@ -29,6 +30,7 @@ mod view;
 
 pub use account::*;
 pub use alarm::*;
+pub use audit::*;
 pub use block::*;
 pub use channel::*;
 pub use checkpoint::*;

@@ -28,10 +28,15 @@ impl Format for Receipt {
 impl Receipt {
     /// Checks the proof, and the signature against the trust root.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), ReceiptError> {
-        let leaves: Vec<_> = self.events.iter().map(Event::compute_hash).collect();
-        verify_range(&leaves, self.first_index.into(), &self.proof, &self.header.events)?;
+        self.verify_events()?;
         let digest = self.header.compute_hash();
         Ok(genesis.verify_signature(self.header.region, digest, &self.signature)?)
+    }
+
+    /// Checks only the proof.
+    pub fn verify_events(&self) -> Result<(), ReceiptError> {
+        let leaves: Vec<_> = self.events.iter().map(Event::compute_hash).collect();
+        Ok(verify_range(&leaves, self.first_index.into(), &self.proof, &self.header.events)?)
     }
 }
 

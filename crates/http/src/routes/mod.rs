@@ -1,6 +1,7 @@
 //! The routes. Each handler's documentation is also its OpenAPI description.
 
 pub(crate) mod accounts;
+pub(crate) mod audit;
 pub(crate) mod checkpoints;
 pub(crate) mod monitoring;
 pub(crate) mod supply;
@@ -55,6 +56,12 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/checkpoints/latest", get(checkpoints::get_latest_checkpoint))
         .route("/v1/checkpoints/{number}", get(checkpoints::get_checkpoint))
         .route("/v1/reconciliation", get(checkpoints::get_reconciliation))
+        .route("/v1/audit/head", get(audit::get_head))
+        .route("/v1/audit/statement", get(audit::get_statement))
+        .route("/v1/audit/headers", get(audit::get_headers))
+        .route("/v1/audit/consistency", get(audit::get_consistency))
+        .route("/v1/audit/checkpoints", get(audit::export_checkpoints))
+        .route("/v1/audit/blocks", get(audit::export_blocks))
         .route("/v1/status", get(monitoring::get_status))
         .route("/metrics", get(monitoring::get_metrics))
         .route("/healthz", get(monitoring::check_health))

@@ -21,6 +21,7 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
     let items = json!([{"account": "sg:1:1", "amount": "1"}]);
     let bulk = json!({"id": Uuid::new_v4(), "currency": "EUR", "items": items});
     let readers = &["bank-1", "treasury", "operator", "auditor"];
+    let statement_path = format!("/v1/audit/statement?nonce={}", "0".repeat(64));
     let routes: [(_, _, &[&str]); _] = [
         ("/v1/accounts", Some(opening.clone()), &["bank-1"]),
         ("/v1/accounts/batch", Some(json!({"items": [opening]})), &["bank-1"]),
@@ -38,6 +39,11 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/accounts/fra:1:1", None, readers),
         ("/v1/checkpoints/latest", None, &CREDENTIALS[..6]),
         ("/v1/reconciliation", None, &CREDENTIALS[..6]),
+        (&statement_path, None, &CREDENTIALS[..6]),
+        ("/v1/audit/headers?heights=1&size=1", None, &CREDENTIALS[..6]),
+        ("/v1/audit/consistency?tree=blocks&old_sizes=1&new_size=1", None, &CREDENTIALS[..6]),
+        ("/v1/audit/checkpoints?first=1&last=1", None, &CREDENTIALS[..6]),
+        ("/v1/audit/blocks?first=1&last=1", None, &["auditor"]),
         ("/v1/status", None, &CREDENTIALS[..6]),
         ("/metrics", None, &CREDENTIALS[..6]),
     ];

@@ -3,6 +3,7 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard},
 };
 
@@ -212,6 +213,37 @@ impl Backend for MemoryBackend {
             checkpoint.cut.raise(&Arc::new(CertifiedHead { head, signatures: Vec::new() }));
         }
         Ok(PublishedCheckpoint { root: checkpoint.compute_hash(), checkpoint, note: String::new() })
+    }
+
+    async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, ServiceError> {
+        Err(ServiceError::NotFound("no certified head".into()))
+    }
+
+    async fn sign_statement(&self, nonce: Hash) -> Result<SignedStatement, ServiceError> {
+        let (blocks, checkpoints) = Default::default();
+        let statement = Statement { region: self.signer.region, nonce, blocks, checkpoints };
+        Ok(SignedStatement { statement, signature: self.signer.sign(statement.compute_hash()) })
+    }
+
+    async fn prove_headers(&self, _: Vec<u64>, _: u64) -> Result<Vec<HeaderProof>, ServiceError> {
+        Ok(Vec::new())
+    }
+
+    async fn prove_prefixes(
+        &self,
+        _: AuditTree,
+        _: Vec<u64>,
+        _: u64,
+    ) -> Result<Vec<PrefixProof>, ServiceError> {
+        Ok(Vec::new())
+    }
+
+    async fn read_page(
+        &self,
+        _: AuditTree,
+        _: RangeInclusive<u64>,
+    ) -> Result<Vec<u8>, ServiceError> {
+        Ok(Vec::new())
     }
 }
 

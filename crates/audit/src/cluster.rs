@@ -1,0 +1,64 @@
+//! The connection to a cluster.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use zledger_client::{Client, ClientConfig};
+use zledger_types::{Genesis, Receipt, RegionId};
+
+use crate::readable::get_region_name;
+use crate::remote::Remote;
+use crate::{Failure, Witness};
+
+/// A cluster's replicas, and the trust root against which their replies are verified.
+pub struct Cluster {
+    pub(crate) genesis: Arc<Genesis>,
+    client: Client,
+    /// Each replica, by region and index.
+    pub(crate) replicas: Vec<Vec<Remote>>,
+}
+
+impl Cluster {
+    /// Fails unless `config` has every region of `genesis`. Connections open on demand.
+    pub fn new(config: &ClientConfig, genesis: Genesis) -> Result<Self> {
+        let (client, genesis) = (Client::new(config)?, Arc::new(genesis));
+        let list_replicas = |region| {
+            let name = get_region_name(&genesis, region);
+            let urls = (config.regions.get(name)).with_context(|| {
+                format!("the cluster file lacks region {name} of the trust root")
+            })?;
+            let pin_replica = |index| {
+                let (genesis, client) = (genesis.clone(), client.pin_replica(name, index)?);
+                Ok(Remote { genesis, client, region, replica: Some(index) })
+            };
+            (0..urls.len()).map(pin_replica).collect::<Result<_>>()
+        };
+        let replicas = genesis.region_ids().map(list_replicas).collect::<Result<_>>()?;
+        Ok(Self { genesis, client, replicas })
+    }
+
+    /// The trust root.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Checks that the present chain of each receipt's region contains the receipt's block. The
+    /// receipts must be verified. It reads only headers and hashes, so any credential will do.
+    pub async fn check_receipts(&self, receipts: Vec<Receipt>) -> Result<(), Failure> {
+        let mut by_region = vec![Vec::new(); self.replicas.len()];
+        for receipt in receipts {
+            by_region[receipt.header.region.index()].push(Witness::Receipt(receipt));
+        }
+        for (region, witnesses) in self.genesis.region_ids().zip(by_region) {
+            if !witnesses.is_empty() {
+                self.get_region(region).attest(&witnesses).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a remote that fails over between the replicas of `region`.
+    pub(crate) fn get_region(&self, region: RegionId) -> Remote {
+        Remote { genesis: self.genesis.clone(), client: self.client.clone(), region, replica: None }
+    }
+}

@@ -1,0 +1,247 @@
+//! Reads from a region, each verified before it is returned.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use serde::de::DeserializeOwned;
+use zledger_api::{self as api, MAX_PROOF_COUNT, TreeName};
+use zledger_client::Client;
+use zledger_merkle::{verify_consistency, verify_inclusion};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
+    SignedStatement, TreeHead,
+};
+
+use crate::evidence::find_shorter_tree;
+use crate::readable::{decode_evidence, get_region_name};
+use crate::{Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness};
+
+/// One replica, or whichever replica of a region answers.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    pub genesis: Arc<Genesis>,
+    pub client: Client,
+    pub region: RegionId,
+    pub replica: Option<usize>,
+}
+
+impl Remote {
+    pub fn get_region_name(&self) -> &str {
+        get_region_name(&self.genesis, self.region)
+    }
+
+    /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
+    /// this region.
+    pub async fn attest(&self, witnesses: &[Witness]) -> Result<SignedStatement, Failure> {
+        let challenge = Challenge::new(witnesses);
+        let statement = self.read_statement(challenge.compute_hash()).await?;
+        let get_size = |tree| statement.statement.get_tree(tree).size;
+        if let Some(witness) = witnesses.iter().find(|it| find_shorter_tree(it, get_size).is_some())
+        {
+            return Err(self.convict(Evidence::Rollback {
+                witness: witness.clone(),
+                challenge,
+                statement,
+            }));
+        }
+        self.check_prefixes(AuditTree::Blocks, witnesses, statement).await?;
+        self.check_prefixes(AuditTree::Checkpoints, witnesses, statement).await?;
+        self.check_receipts(witnesses, statement).await?;
+        Ok(statement)
+    }
+
+    /// Checks the `tree` of each witness that is no larger than the statement's.
+    pub async fn check_prefixes(
+        &self,
+        tree: AuditTree,
+        witnesses: &[Witness],
+        statement: SignedStatement,
+    ) -> Result<(), Failure> {
+        let whole = statement.statement.get_tree(tree);
+        let claims = witnesses.iter().filter_map(|it| Some((it, it.get_tree(tree)?)));
+        let is_provable = |claim: &TreeHead| (1..=whole.size).contains(&claim.size);
+        let claims: Vec<_> = claims.filter(|(_, it)| is_provable(it) && *it != whole).collect();
+        for claims in claims.chunks(MAX_PROOF_COUNT) {
+            let sizes: Vec<_> = claims.iter().map(|(_, claim)| claim.size).collect();
+            let prefixes = self.read_prefixes(tree, &sizes, whole).await?;
+            for (&(witness, claim), prefix) in claims.iter().zip(prefixes) {
+                if prefix.root != claim.root {
+                    let witness = witness.clone();
+                    return Err(self.convict(Evidence::Fork { tree, witness, statement, prefix }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the prefixes of `whole` that have `sizes`.
+    pub async fn read_prefixes(
+        &self,
+        tree: AuditTree,
+        sizes: &[u64],
+        whole: TreeHead,
+    ) -> Result<Vec<PrefixProof>, Failure> {
+        let (region, name) = (self.get_region_name(), convert_tree(tree));
+        let reply = self.client.get_consistency_proofs(region, name, sizes, whole.size).await;
+        let verify_proof = |(&size, reply): (&u64, api::ConsistencyProof)| {
+            let prefix = TreeHead { size, root: self.parse_hash(&reply.old.root)? };
+            let proof = self.parse_hashes(&reply.proof)?;
+            verify_consistency(&prefix, &whole, &proof).map_err(|cause| {
+                let subject = format!("the consistency proof of {name} {size} to {}", whole.size);
+                self.reject_reply(subject, cause)
+            })?;
+            Ok(PrefixProof { root: prefix.root, hashes: proof })
+        };
+        sizes.iter().zip(self.require_count(reply, sizes.len())?).map(verify_proof).collect()
+    }
+
+    pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
+        let reply = self.client.get_certified_head(self.get_region_name()).await;
+        let subject = "the certified head";
+        let certified: CertifiedHead =
+            self.decode_value(subject, &self.require_reply(reply)?.head)?;
+        certified.verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        if certified.head.region != self.region {
+            return Err(self.reject_reply(subject, "it is of another region"));
+        }
+        Ok(Arc::new(certified))
+    }
+
+    /// Returns the faults that the replica's alarms prove.
+    pub async fn read_alarms(&self) -> Result<Vec<Finding>, Failure> {
+        let verify_alarm = |alarm| {
+            let document = EvidenceDocument::from_alarm(alarm, &self.genesis);
+            document.map(Finding::from).map_err(|cause| self.reject_reply("an alarm", cause))
+        };
+        let reply = self.client.get_status(self.get_region_name()).await;
+        self.require_reply(reply)?.alarms.iter().map(verify_alarm).collect()
+    }
+
+    /// Returns an encoded page, which is not verified.
+    pub async fn read_page(
+        &self,
+        tree: AuditTree,
+        first: u64,
+        last: u64,
+    ) -> Result<Vec<u8>, Failure> {
+        let reply =
+            self.client.get_page(self.get_region_name(), convert_tree(tree), first, last).await;
+        Ok(self.require_reply(reply)?.into())
+    }
+
+    /// Returns the finding that `subject`, a part of a reply, is invalid.
+    pub fn reject_reply(&self, subject: impl Display, cause: impl Display) -> Failure {
+        let sender = self.replica.map_or("a replica".into(), |index| format!("replica {index}"));
+        let detail = format!("{subject} from {sender} is invalid: {cause}");
+        Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail).into()
+    }
+
+    async fn read_statement(&self, nonce: Hash) -> Result<SignedStatement, Failure> {
+        let reply = self.client.get_statement(self.get_region_name(), &nonce.to_string()).await;
+        let subject = "the statement";
+        let signed: SignedStatement =
+            self.decode_value(subject, &self.require_reply(reply)?.statement)?;
+        signed.verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
+            return Err(self.reject_reply(subject, "it has another region or nonce"));
+        }
+        Ok(signed)
+    }
+
+    async fn check_receipts(
+        &self,
+        witnesses: &[Witness],
+        statement: SignedStatement,
+    ) -> Result<(), Failure> {
+        let receipts = witnesses.iter().filter_map(|witness| match witness {
+            Witness::Receipt(receipt) => Some(receipt),
+            _ => None,
+        });
+        for receipts in receipts.collect::<Vec<&Receipt>>().chunks(MAX_PROOF_COUNT) {
+            let heights: Vec<_> = receipts.iter().map(|receipt| receipt.header.height).collect();
+            let headers = self.read_headers(&heights, statement.statement.blocks).await?;
+            for (&receipt, header) in receipts.iter().zip(headers) {
+                if header.header != receipt.header {
+                    let receipt = receipt.clone();
+                    return Err(self.convict(Evidence::ContradictedReceipt {
+                        receipt,
+                        statement,
+                        header,
+                    }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_headers(
+        &self,
+        heights: &[u64],
+        tree: TreeHead,
+    ) -> Result<Vec<HeaderProof>, Failure> {
+        let reply = self.client.get_header_proofs(self.get_region_name(), heights, tree.size).await;
+        let verify_proof = |(&height, reply): (&u64, api::HeaderProof)| {
+            let header = self.decode_value("a header", &reply.header)?;
+            let proof = HeaderProof { header, path: self.parse_hashes(&reply.path)? };
+            verify_inclusion(
+                &proof.header.compute_hash(),
+                height.wrapping_sub(1),
+                &proof.path,
+                &tree,
+            )
+            .map_err(|cause| self.reject_reply(format!("the proof of block {height}"), cause))?;
+            Ok(proof)
+        };
+        heights.iter().zip(self.require_count(reply, heights.len())?).map(verify_proof).collect()
+    }
+
+    fn convict(&self, evidence: Evidence) -> Failure {
+        let finding = Finding::from_evidence(&self.genesis, &evidence);
+        finding.expect("each part of the evidence was verified").into()
+    }
+
+    fn require_reply<T>(&self, reply: Result<T, zledger_client::Error>) -> Result<T, Failure> {
+        reply.map_err(|error| {
+            anyhow!("region {} did not answer: {error}", self.get_region_name()).into()
+        })
+    }
+
+    fn require_count<T>(
+        &self,
+        reply: Result<Vec<T>, zledger_client::Error>,
+        expected: usize,
+    ) -> Result<Vec<T>, Failure> {
+        match self.require_reply(reply)? {
+            items if items.len() == expected => Ok(items),
+            items => {
+                let cause = format!("it has {} items; expected {expected}", items.len());
+                Err(self.reject_reply("a list of proofs", cause))
+            }
+        }
+    }
+
+    fn decode_value<T: Format + DeserializeOwned>(
+        &self,
+        subject: &str,
+        base64: &str,
+    ) -> Result<T, Failure> {
+        decode_evidence(base64).map_err(|cause| self.reject_reply(subject, cause))
+    }
+
+    fn parse_hashes(&self, texts: &[String]) -> Result<Vec<Hash>, Failure> {
+        texts.iter().map(|text| self.parse_hash(text)).collect()
+    }
+
+    fn parse_hash(&self, text: &str) -> Result<Hash, Failure> {
+        text.parse().map_err(|cause| self.reject_reply("a hash", cause))
+    }
+}
+
+fn convert_tree(tree: AuditTree) -> TreeName {
+    match tree {
+        AuditTree::Blocks => TreeName::Blocks,
+        AuditTree::Checkpoints => TreeName::Checkpoints,
+    }
+}

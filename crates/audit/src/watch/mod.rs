@@ -1,0 +1,248 @@
+//! One round of watching all regions.
+//!
+//! A lower height is never a finding by itself, because a replica may be stale. Every comparison
+//! is against a statement that was requested after the compared value was signed.
+
+mod region;
+mod state;
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use zledger_types::encoding::Format;
+use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
+
+use self::region::{Observation, observe_region};
+pub use self::state::WatchState;
+use crate::readable::get_region_name;
+use crate::{Cluster, Failure, Finding, FindingKind, Witness};
+
+/// While a region is unreachable, its heads in new checkpoints are pinned without a proof. Beyond
+/// this count, each replaces the one before it.
+const MAX_WITNESS_COUNT: usize = 256;
+
+/// The result of one round.
+#[derive(Debug, Serialize)]
+pub struct WatchReport {
+    /// The ledger id.
+    pub ledger: Hash,
+    /// The number of the pinned checkpoint.
+    pub checkpoint: u64,
+    /// The root of the global tree at that checkpoint.
+    pub root: Hash,
+    /// Each region by name.
+    pub regions: BTreeMap<String, RegionReport>,
+    /// The faults. If there is one, nothing new was pinned.
+    pub findings: Vec<Finding>,
+}
+
+/// What one round established about a region.
+#[derive(Debug, Default, Serialize)]
+pub struct RegionReport {
+    /// The pinned height.
+    pub height: u64,
+    /// The height of the certified head that the region showed in this round.
+    pub certified_height: Option<u64>,
+    /// The number of replicas that signed the pinned chain in this round.
+    pub replica_count: usize,
+    /// The reason why the region was not checked completely, which is not a finding.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unavailable: Option<String>,
+}
+
+/// Checks that every reachable replica extends `state` and the states of `other_watchers`, and
+/// verifies the new checkpoints. `state` advances only if there is no finding.
+pub async fn watch_once(
+    cluster: &Cluster,
+    state: &mut WatchState,
+    other_watchers: &[WatchState],
+) -> WatchReport {
+    let genesis = cluster.genesis();
+    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
+    round.run(other_watchers).await;
+    if round.findings.is_empty() {
+        *state = round.next;
+    }
+    let regions = genesis.region_ids().zip(round.regions).map(|(region, report)| {
+        let height = state.get_height(region.index());
+        (get_region_name(genesis, region).to_owned(), RegionReport { height, ..report })
+    });
+    let tree = state.checkpoints.tree.head();
+    WatchReport {
+        ledger: genesis.id(),
+        checkpoint: tree.size,
+        root: tree.root,
+        regions: regions.collect(),
+        findings: round.findings,
+    }
+}
+
+struct Round<'a> {
+    cluster: &'a Cluster,
+    next: WatchState,
+    regions: Vec<RegionReport>,
+    findings: Vec<Finding>,
+}
+
+impl<'a> Round<'a> {
+    /// Each step runs only if the earlier ones found nothing, so that the consequences of one
+    /// region's fault are not attributed to the others.
+    async fn run(&mut self, other_watchers: &[WatchState]) {
+        let mut witnesses = self.next.witnesses.clone();
+        for other in other_watchers {
+            witnesses
+                .iter_mut()
+                .zip(&other.witnesses)
+                .for_each(|(all, it)| all.extend_from_slice(it));
+        }
+        let observations = self.observe_regions(&witnesses).await;
+        for alarm in observations.iter().flat_map(|observation| &observation.alarms) {
+            if self.findings.iter().all(|finding| finding.region != alarm.region) {
+                self.findings.push(alarm.clone());
+            }
+        }
+        if self.findings.is_empty() {
+            self.compare_checkpoint_trees(&observations, witnesses).await;
+        }
+        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
+        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
+            let result = self.follow_checkpoints(source, &observations).await;
+            self.record_result(source.remote.region, result);
+        }
+    }
+
+    fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
+        match result {
+            Ok(value) => return Some(value),
+            Err(Failure::Finding(finding)) => self.findings.push(*finding),
+            Err(failure) => self.regions[region.index()].unavailable = Some(format!("{failure:#}")),
+        }
+        None
+    }
+
+    async fn observe_regions(&mut self, witnesses: &[Vec<Witness>]) -> Vec<Observation<'a>> {
+        let regions = self.cluster.replicas.iter().zip(witnesses);
+        let results =
+            join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
+        let mut observations = Vec::new();
+        for (region, result) in self.cluster.genesis.region_ids().zip(results) {
+            let Some(observation) = self.record_result(region, result) else { continue };
+            let report = &mut self.regions[region.index()];
+            report.replica_count = observation.replica_count;
+            report.certified_height = observation.head.as_ref().map(|it| it.head.height());
+            self.next.witnesses[region.index()] = observation.list_pins(observation.statement);
+            observations.push(observation);
+        }
+        observations
+    }
+
+    /// Evidence of two global trees convicts one of two regions. The findings name the region that
+    /// disagrees with the most others, or several if they tie.
+    async fn compare_checkpoint_trees(
+        &mut self,
+        observations: &[Observation<'_>],
+        mut witnesses: Vec<Vec<Witness>>,
+    ) {
+        for observation in observations {
+            witnesses[observation.remote.region.index()] =
+                vec![Witness::Statement(observation.statement)];
+        }
+        let genesis = self.cluster.genesis();
+        let mut disagreements = vec![BTreeMap::new(); witnesses.len()];
+        for Observation { remote, statement, .. } in observations {
+            for other in genesis.region_ids().filter(|other| *other != remote.region) {
+                let claims = &witnesses[other.index()];
+                match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
+                    Err(Failure::Finding(finding)) if finding.kind == FindingKind::Fork => {
+                        disagreements[remote.region.index()].insert(other, finding.clone());
+                        disagreements[other.index()].insert(remote.region, finding);
+                    }
+                    result => _ = self.record_result(remote.region, result),
+                }
+            }
+        }
+        let max_count = disagreements.iter().map(BTreeMap::len).max();
+        for (region, findings) in genesis.region_ids().zip(disagreements) {
+            if Some(findings.len()) == max_count
+                && let Some(finding) = findings.into_values().next()
+            {
+                let region = get_region_name(genesis, region).to_owned();
+                self.findings.push(Finding { region, ..*finding });
+            }
+        }
+    }
+
+    async fn follow_checkpoints(
+        &mut self,
+        source: &Observation<'_>,
+        observations: &[Observation<'_>],
+    ) -> Result<(), Failure> {
+        let last_number = source.statement.statement.checkpoints.size;
+        while self.next.checkpoints.tree.size() < last_number && self.findings.is_empty() {
+            let heads = self.append_checkpoint_page(source).await?;
+            for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
+                if !heads.is_empty() {
+                    let observation = observations.iter().find(|it| it.remote.region == region);
+                    self.pin_heads(region, observation, heads).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the page's new heads, by region.
+    async fn append_checkpoint_page(
+        &mut self,
+        source: &Observation<'_>,
+    ) -> Result<Vec<Vec<Witness>>, Failure> {
+        let (remote, signed_tree) = (source.remote, source.statement.statement.checkpoints);
+        let mut chain = self.next.checkpoints.clone();
+        let page = remote
+            .read_page(AuditTree::Checkpoints, chain.tree.size() + 1, signed_tree.size)
+            .await?;
+        let reject_page = |cause: String| remote.reject_reply("a page of checkpoints", cause);
+        let CheckpointPage(checkpoints) =
+            Format::decode(&page).map_err(|it| reject_page(it.to_string()))?;
+        if !(1..=signed_tree.size - chain.tree.size()).contains(&(checkpoints.len() as u64)) {
+            return Err(reject_page(format!("it has {} checkpoints", checkpoints.len())));
+        }
+        let mut heads = vec![Vec::new(); self.regions.len()];
+        for checkpoint in checkpoints {
+            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint);
+            for certified in new_heads.map_err(Failure::Finding)? {
+                heads[certified.head.region.index()].push(Witness::Head(certified));
+            }
+        }
+        let prefixes =
+            remote.read_prefixes(AuditTree::Checkpoints, &[chain.tree.size()], signed_tree).await?;
+        if prefixes[0].root != chain.tree.head().root {
+            return Err(reject_page("the signed tree has other checkpoints".into()));
+        }
+        self.next.checkpoints = chain;
+        Ok(heads)
+    }
+
+    /// Proves that `heads` are on the region's chain, or keeps them for a later round.
+    async fn pin_heads(
+        &mut self,
+        region: RegionId,
+        observation: Option<&Observation<'_>>,
+        heads: Vec<Witness>,
+    ) {
+        if let Some(observation) = observation {
+            let witnesses = [&self.next.witnesses[region.index()][..], &heads].concat();
+            let result = observation.remote.attest(&witnesses).await;
+            if let Some(statement) = self.record_result(region, result) {
+                self.next.witnesses[region.index()] = observation.list_pins(statement);
+                return;
+            }
+        }
+        let pinned = &mut self.next.witnesses[region.index()];
+        for head in heads {
+            pinned.truncate(MAX_WITNESS_COUNT - 1);
+            pinned.push(head);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Checks that all replicas of one region are on one chain with its witnesses.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use zledger_types::{CertifiedHead, SignedStatement};
+
+use crate::checkpoints::find_head_fault;
+use crate::remote::Remote;
+use crate::{Failure, Finding, Witness};
+
+/// What a region showed in one round.
+pub(super) struct Observation<'a> {
+    /// The replica that signed `statement`.
+    pub remote: &'a Remote,
+    /// It contains the witnesses, and all that the other replicas showed.
+    pub statement: SignedStatement,
+    pub head: Option<Arc<CertifiedHead>>,
+    /// The faults, of any region, that the replica has evidence of.
+    pub alarms: Vec<Finding>,
+    /// The number of replicas that signed a statement.
+    pub replica_count: usize,
+}
+
+impl Observation<'_> {
+    /// Returns the witnesses to keep once `statement` is known to contain all earlier ones.
+    pub fn list_pins(&self, statement: SignedStatement) -> Vec<Witness> {
+        let head = self.head.clone().map(Witness::Head);
+        head.into_iter().chain([Witness::Statement(statement)]).collect()
+    }
+}
+
+/// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
+pub(super) async fn observe_region<'a>(
+    replicas: &'a [Remote],
+    witnesses: &[Witness],
+) -> Result<Observation<'a>, Failure> {
+    let (mut observations, mut last_failure) = (Vec::new(), None);
+    for result in join_all(replicas.iter().map(|it| observe_replica(it, witnesses))).await {
+        match result {
+            Ok(observation) => observations.push(observation),
+            Err(failure @ Failure::Finding(_)) => return Err(failure),
+            Err(failure) => last_failure = Some(failure),
+        }
+    }
+    observations.sort_by_key(|it| Reverse(it.statement.statement.blocks.size));
+    let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
+    let statements = observations.iter().map(|it| Witness::Statement(it.statement));
+    let shown: Vec<_> = statements.chain(heads.iter().cloned().map(Witness::Head)).collect();
+    let replica_count = observations.len();
+    for observation in observations {
+        match observation.remote.attest(&shown).await {
+            Ok(statement) => {
+                let head = heads.into_iter().max_by_key(|certified| certified.head.height());
+                return Ok(Observation { statement, head, replica_count, ..observation });
+            }
+            Err(failure @ Failure::Finding(_)) => return Err(failure),
+            Err(failure) => last_failure = Some(failure),
+        }
+    }
+    Err(last_failure.expect("a region has at least one replica"))
+}
+
+async fn observe_replica<'a>(
+    remote: &'a Remote,
+    witnesses: &[Witness],
+) -> Result<Observation<'a>, Failure> {
+    let statement = remote.attest(witnesses).await?;
+    let head = match remote.read_certified_head().await {
+        Ok(certified) => Some(certified),
+        Err(Failure::Incomplete(_)) => None,
+        Err(failure) => return Err(failure),
+    };
+    let known_heads = witnesses.iter().filter_map(|witness| match witness {
+        Witness::Head(certified) => Some(certified),
+        _ => None,
+    });
+    if let Some(finding) =
+        head.as_ref().and_then(|it| find_head_fault(&remote.genesis, it, known_heads))
+    {
+        return Err(finding.into());
+    }
+    Ok(Observation {
+        remote,
+        statement,
+        head,
+        alarms: remote.read_alarms().await?,
+        replica_count: 1,
+    })
+}

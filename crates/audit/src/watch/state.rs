@@ -1,0 +1,96 @@
+//! What a watcher has pinned, and its file.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use zledger_merkle::Frontier;
+use zledger_types::{AuditTree, Checkpoint, Genesis, Hash};
+
+use crate::Witness;
+use crate::checkpoints::CheckpointChain;
+use crate::readable::{decode_evidence, encode_base64, get_region_name};
+
+const VERSION: u8 = 1;
+
+/// The history that every later one must extend.
+#[derive(Clone, Debug)]
+pub struct WatchState {
+    pub(super) checkpoints: CheckpointChain,
+    /// The verified witnesses of each region.
+    pub(super) witnesses: Vec<Vec<Witness>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StateDocument {
+    version: u8,
+    ledger: Hash,
+    checkpoint_tree: Frontier,
+    last_checkpoint: Option<String>,
+    witnesses: BTreeMap<String, Vec<String>>,
+}
+
+impl WatchState {
+    /// Returns the state of a watcher that has seen nothing.
+    pub fn new(genesis: &Genesis) -> Self {
+        let witnesses = vec![Vec::new(); genesis.regions().len()];
+        Self { checkpoints: CheckpointChain::default(), witnesses }
+    }
+
+    /// Reads the file at `path` and verifies its signatures, so it may be another party's.
+    pub fn load(path: &Path, genesis: &Genesis) -> Result<Self> {
+        Self::verify_document(zledger_config::read_json(path)?, genesis)
+            .with_context(|| format!("the watch state in {} is invalid", path.display()))
+    }
+
+    /// Replaces the file at `path` atomically.
+    pub fn save(&self, path: &Path, genesis: &Genesis) -> Result<()> {
+        let witnesses = genesis.region_ids().zip(&self.witnesses).map(|(region, witnesses)| {
+            let name = get_region_name(genesis, region).to_owned();
+            (name, witnesses.iter().map(encode_base64).collect())
+        });
+        let document = StateDocument {
+            version: VERSION,
+            ledger: genesis.id(),
+            checkpoint_tree: self.checkpoints.tree.clone(),
+            last_checkpoint: self.checkpoints.last.as_ref().map(encode_base64),
+            witnesses: witnesses.collect(),
+        };
+        Ok(zledger_config::write_json(path, &document)?)
+    }
+
+    /// Returns the highest pinned height of the region with index `region_index`.
+    pub(super) fn get_height(&self, region_index: usize) -> u64 {
+        let heights =
+            self.witnesses[region_index].iter().map(|it| it.get_min_size(AuditTree::Blocks));
+        heights.max().unwrap_or(0)
+    }
+
+    fn verify_document(document: StateDocument, genesis: &Genesis) -> Result<Self> {
+        let StateDocument { version, ledger, checkpoint_tree: tree, .. } = document;
+        ensure!(version == VERSION, "`version` is {version}; expected {VERSION}");
+        ensure!(
+            ledger == genesis.id(),
+            "`ledger` is {ledger}; the trust root's id is {}",
+            genesis.id()
+        );
+        let last =
+            document.last_checkpoint.as_deref().map(decode_evidence::<Checkpoint>).transpose()?;
+        let is_last = |last: &Checkpoint| {
+            (last.number, last.cut.0.len()) == (tree.size(), genesis.regions().len())
+        };
+        ensure!(
+            last.as_ref().map_or(tree.size() == 0, is_last),
+            "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
+        );
+        let mut state = Self { checkpoints: CheckpointChain { tree, last }, ..Self::new(genesis) };
+        for base64 in document.witnesses.values().flatten() {
+            let witness: Witness = decode_evidence(base64)?;
+            witness.verify(genesis)?;
+            state.witnesses[witness.get_region().index()].push(witness);
+        }
+        Ok(state)
+    }
+}

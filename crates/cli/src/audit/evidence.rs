@@ -1,0 +1,53 @@
+//! `zledger audit verify-evidence`.
+
+use std::io::{Read, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde::Deserialize;
+use serde_json::json;
+use zledger_audit::{EvidenceDocument, Finding};
+use zledger_client::api;
+
+use super::{MAX_DOCUMENT_BYTES, open_input};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// An evidence file, an entry of `alarms` in GET /v1/status, or - for standard input
+    file: PathBuf,
+    /// The ledger's trust-root.json
+    #[arg(long, value_name = "FILE")]
+    trust_root: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "an evidence document or an alarm")]
+enum Input {
+    Document(EvidenceDocument),
+    Alarm(api::Alarm),
+}
+
+pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
+    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
+    let (name, input) = (arguments.file.display(), open_input(&arguments.file)?);
+    let input = serde_json::from_reader(input.take(MAX_DOCUMENT_BYTES))
+        .with_context(|| format!("{name} is not an evidence file"))?;
+    let document = match input {
+        Input::Document(document) => document.verify(&genesis).map(|_| document),
+        Input::Alarm(alarm) => EvidenceDocument::from_alarm(&alarm, &genesis),
+    };
+    let document = document.with_context(|| format!("the evidence in {name} is invalid"))?;
+    let verdict = &document.verdict;
+    match (arguments.json, &verdict.other_region) {
+        (true, _) => writeln!(output, "{}", json!({"ledger": genesis.id(), "findings": [verdict]})),
+        (false, None) => writeln!(output, "the evidence is valid: {} is at fault", verdict.region),
+        (false, Some(other)) => {
+            writeln!(output, "the evidence is valid: {} or {other} is at fault", verdict.region)
+        }
+    }?;
+    Ok(vec![document.into()])
+}

@@ -1,0 +1,117 @@
+//! `zledger audit verify-receipt`.
+
+use std::io::{Read, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use tokio::runtime::Runtime;
+use zledger_audit::{Cluster, Failure, Finding, ReplyVerifier, SavedReply};
+
+use super::{
+    ConnectionOptions, MAX_DOCUMENT_BYTES, create_runtime, get_evidence_path, open_input,
+    report_failure, save_evidence,
+};
+
+/// The chain is checked, and the lines are printed, after this many results.
+const BATCH_RESULT_COUNT: u64 = 16_384;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// One or more saved replies, single or batch, or - for standard input
+    file: PathBuf,
+    /// The ledger's trust-root.json
+    #[arg(long, value_name = "FILE")]
+    trust_root: PathBuf,
+    /// Also check that this cluster's present chains contain the receipts
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Where to write the evidence of a finding [default: FILE.evidence.json]
+    #[arg(long, value_name = "OUT", requires = "cluster")]
+    evidence: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// Print one JSON line for each verified result, and one for a finding
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
+    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
+    let open_cluster = |path: &PathBuf| -> Result<_> {
+        let cluster = arguments.connection.open_cluster(path, Some(&arguments.trust_root))?;
+        Ok((cluster, create_runtime()?))
+    };
+    let chain = arguments.cluster.as_ref().map(open_cluster).transpose()?;
+    let scope = if chain.is_some() { "; all are in the present chain" } else { "" };
+    let batch = Batch { verifier: ReplyVerifier::new(&genesis), chain, lines: Vec::new() };
+    match verify_file(arguments, batch, output) {
+        Ok(_) if arguments.json => {}
+        Ok(count) => writeln!(output, "verified results: {count}; ledger {}{scope}", genesis.id())?,
+        Err(failure) => {
+            let findings = report_failure(failure, arguments.json, output)?;
+            save_evidence(&findings, &get_evidence_path(&arguments.evidence, &arguments.file));
+            return Ok(findings);
+        }
+    }
+    Ok(Vec::new())
+}
+
+/// Results that are valid offline, and are printed once the chain is known to contain them.
+struct Batch<'a> {
+    verifier: ReplyVerifier<'a>,
+    chain: Option<(Cluster, Runtime)>,
+    lines: Vec<u8>,
+}
+
+impl Batch<'_> {
+    /// Returns the number of results in the next reply, which is 0 at the end of `input`.
+    fn add_reply(&mut self, input: impl Read, json: bool) -> Result<u64> {
+        let deserializer = serde_json::Deserializer::from_reader(input.take(MAX_DOCUMENT_BYTES));
+        let Some(reply) = deserializer.into_iter::<SavedReply>().next() else { return Ok(0) };
+        let reply = reply.context("expected a JSON reply of up to 64 MiB")?;
+        let events = self.verifier.verify_reply(&reply)?;
+        for event in &events {
+            match json {
+                true => serde_json::to_writer(&mut self.lines, event)?,
+                false => write!(self.lines, "{event}")?,
+            }
+            self.lines.push(b'\n');
+        }
+        Ok(events.len() as u64)
+    }
+
+    fn flush(&mut self, output: &mut impl Write) -> Result<(), Failure> {
+        let receipts = self.verifier.take_new_receipts();
+        if let Some((cluster, runtime)) = &self.chain {
+            runtime.block_on(cluster.check_receipts(receipts))?;
+        }
+        Ok(output.write_all(&std::mem::take(&mut self.lines))?)
+    }
+}
+
+/// Returns the number of results.
+fn verify_file(
+    arguments: &Arguments,
+    mut batch: Batch,
+    output: &mut impl Write,
+) -> Result<u64, Failure> {
+    let (name, mut input) = (arguments.file.display(), open_input(&arguments.file)?);
+    let (mut result_count, mut flushed_count) = (0, 0);
+    for number in 1_u64.. {
+        let added = batch.add_reply(&mut input, arguments.json);
+        result_count += added.as_ref().unwrap_or(&0);
+        if !matches!(added, Ok(1..)) || result_count - flushed_count >= BATCH_RESULT_COUNT {
+            batch.flush(output)?;
+            flushed_count = result_count;
+        }
+        if added.with_context(|| format!("reply {number} in {name}"))? == 0 {
+            break;
+        }
+    }
+    if result_count == 0 {
+        Err(anyhow!("{name} contains no reply").into())
+    } else {
+        Ok(result_count)
+    }
+}
