@@ -1,6 +1,7 @@
 //! `zledger dev`: runs a local cluster and injects faults into it.
 
 mod status;
+mod tamper;
 mod up;
 
 use std::path::PathBuf;
@@ -47,6 +48,10 @@ enum Command {
     Isolate(ReplicaArguments),
     /// Reconnect an isolated replica
     Rejoin(ReplicaArguments),
+    /// Rewrite a committed transfer with valid checksums, on one replica or a whole region
+    Tamper(tamper::Arguments),
+    /// Restart a whole region with the copies that save-disk made, as after a reboot
+    RestoreRegion(tamper::RegionArguments),
 }
 
 #[derive(Args)]
@@ -168,6 +173,8 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Heal(link) => {
             link.directory.get_controller().heal(link.get_regions(), link.one_way).await
         }
+        Command::Tamper(arguments) => tamper::run(arguments).await,
+        Command::RestoreRegion(arguments) => tamper::restore_region(arguments).await,
         Command::SetLink(arguments) => set_link(arguments).await,
         Command::Kill(replica) => replica.apply_action(ReplicaAction::Kill).await,
         Command::Pause(replica) => replica.apply_action(ReplicaAction::Pause).await,

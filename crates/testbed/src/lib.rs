@@ -34,6 +34,7 @@ mod replica_config;
 mod runtime_directory;
 mod status;
 mod supervisor;
+mod tamper;
 
 pub use cluster::Cluster;
 pub use control::ReplicaAction;
@@ -44,3 +45,4 @@ pub use options::{
     ClusterOptions, LinkOptions, ReplicaName, Topology, get_default_link_conditions,
 };
 pub use status::{ClusterStatus, Isolation, LinkStatus, ProcessState, ReplicaExit, ReplicaStatus};
+pub use tamper::{Alteration, Rewrite, Tampering};
