@@ -50,7 +50,7 @@ pub fn convert_reason(reason: Reason) -> api::Reason {
 }
 
 pub fn decode_evidence<T: Format + DeserializeOwned>(base64: &str) -> Result<T, AuditError> {
-    Ok(T::decode(&BASE64_STANDARD.decode(base64).map_err(AuditError::Base64)?)?)
+    Ok(T::decode_canonical(&BASE64_STANDARD.decode(base64).map_err(AuditError::Base64)?)?)
 }
 
 pub fn encode_base64(value: &impl Format) -> String {

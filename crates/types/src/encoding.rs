@@ -90,6 +90,20 @@ pub trait Format: Serialize {
             _ => Err(DecodeError::Tag { format }),
         }
     }
+
+    /// Like [`Self::decode`], but also refuses the padded integers and unsorted maps that postcard
+    /// accepts, so that a verifier which hashes the received bytes reaches the same verdict.
+    fn decode_canonical(bytes: &[u8]) -> Result<Self, DecodeError>
+    where
+        Self: DeserializeOwned,
+    {
+        let value = Self::decode(bytes)?;
+        if value.encode() != bytes {
+            let cause = "the encoding is not canonical".to_owned();
+            return Err(DecodeError::Malformed { format: Self::TAG, cause });
+        }
+        Ok(value)
+    }
 }
 
 /// The reason why bytes are not a value of the expected format.
