@@ -1,0 +1,79 @@
+//! The network inside each region.
+//!
+//! It is weaker than the server's TCP connections: besides losing messages, it duplicates and
+//! reorders them, and delivers them to a later process than the one that they were sent to.
+
+use zledger_replica::{NodeInput, PeerMessage};
+use zledger_types::MAX_REPLICA_COUNT;
+use zledger_types::encoding::Format;
+
+use crate::coverage::Counter;
+use crate::machine::Address;
+use crate::scenario::{MILLISECOND_US, Scenario};
+use crate::world::{Event, World};
+
+/// One direction between two replicas.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Path {
+    pub cut_until_us: u64,
+    last_arrival_us: u64,
+}
+
+/// Indexed by region, sender and recipient.
+pub(crate) struct Lan(Vec<[[Path; MAX_REPLICA_COUNT]; MAX_REPLICA_COUNT]>);
+
+impl Lan {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self(vec![Default::default(); scenario.region_count.into()])
+    }
+
+    pub fn get_path(&mut self, from: Address, to: u8) -> &mut Path {
+        &mut self.0[from.region.index()][usize::from(from.replica)][usize::from(to)]
+    }
+}
+
+impl World {
+    pub fn send_on_lan(&mut self, from: Address, to: u8, message: &PeerMessage) {
+        let bytes = message.encode();
+        self.record_trace(&bytes);
+        if self.draw_lan_fault(self.scenario.lan_loss_probability, Counter::LanLoss) {
+            return;
+        }
+        let is_duplicated =
+            self.draw_lan_fault(self.scenario.lan_duplicate_probability, Counter::LanDuplicate);
+        for is_copy in [false, true].into_iter().take(1 + usize::from(is_duplicated)) {
+            let Some(mut arrival_us) = self.draw_arrival_time(from, to) else { return };
+            let probability = self.scenario.lan_reorder_probability;
+            if is_copy || self.draw_lan_fault(probability, Counter::LanReorder) {
+                arrival_us += self.random.draw_logarithmic(MILLISECOND_US..=1000 * MILLISECOND_US);
+            }
+            let message = PeerMessage::decode(&bytes).expect("a replica decodes its own messages");
+            let input = Box::new(message.into_input(from.replica));
+            self.schedule_event(arrival_us, Event::Input(Address { replica: to, ..from }, input));
+        }
+    }
+
+    /// Tells the other replicas that their connections with `address` have closed.
+    pub fn close_connections(&mut self, address: Address) {
+        for peer in self.list_replicas(address.region).filter(|&peer| peer != address) {
+            if let Some(arrival_us) = self.draw_arrival_time(address, peer.replica) {
+                let input = Box::new(NodeInput::Disconnected(address.replica).into());
+                self.schedule_event(arrival_us, Event::Input(peer, input));
+            }
+        }
+    }
+
+    fn draw_lan_fault(&mut self, probability: f64, counter: Counter) -> bool {
+        let is_injected = self.is_safety_phase() && self.random.draw_bool(probability);
+        self.coverage.count_if(is_injected, counter);
+        is_injected
+    }
+
+    /// Returns a time after all earlier arrivals, or `None` if the path is cut.
+    fn draw_arrival_time(&mut self, from: Address, to: u8) -> Option<u64> {
+        let arrival_us = self.now_us + self.random.draw_uniform(20..=self.scenario.lan_delay_us);
+        let path = self.lan.get_path(from, to);
+        path.last_arrival_us = path.last_arrival_us.max(arrival_us);
+        (path.cut_until_us <= self.now_us).then_some(path.last_arrival_us)
+    }
+}

@@ -1,0 +1,188 @@
+//! What outlives a process: a machine's disk, marker and clock. Also starts and ends processes.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use zledger_consensus::Trust;
+use zledger_replica::{DiskOrigin, ReplicaConfig, format_directory};
+use zledger_storage::{Disk, Fault, MemoryDisk};
+use zledger_types::{Now, RegionId, Signer};
+
+use crate::PlantedBug;
+use crate::check::{Verdict, fail};
+use crate::coverage::Counter;
+use crate::disk::ObservedDisk;
+use crate::process::{Process, Thread, VirtualPorts};
+use crate::scenario::{MILLISECOND_US, SECOND_US};
+use crate::world::{Event, START_UNIX_MS, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Address {
+    pub region: RegionId,
+    pub replica: u8,
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.region, self.replica)
+    }
+}
+
+/// A copy of a machine's disk, and its marker at that time.
+pub(crate) struct Backup {
+    pub disk: MemoryDisk,
+    pub marker: Option<Vec<u8>>,
+}
+
+pub(crate) struct Machine {
+    pub signer: Arc<Signer>,
+    pub disk: MemoryDisk,
+    /// The injected fault. [`Fault::FailAfter`] ends in a power loss.
+    pub disk_fault: Option<Fault>,
+    pub backup: Option<Backup>,
+    /// The true state of the disk, which the replica itself may not know.
+    pub trust: Trust,
+    pub clock_offset_ms: i64,
+    pub ports: VirtualPorts,
+    pub process: Option<Process>,
+}
+
+impl Machine {
+    pub fn new(signer: Signer, index_secret: [u8; 16]) -> Self {
+        let mut machine = Self {
+            signer: Arc::new(signer),
+            disk: MemoryDisk::new(),
+            disk_fault: None,
+            backup: None,
+            trust: Trust::Unverified,
+            clock_offset_ms: 0,
+            ports: VirtualPorts::default(),
+            process: None,
+        };
+        machine.format_disk(DiskOrigin::Existing, index_secret);
+        machine
+    }
+
+    pub fn format_disk(&mut self, origin: DiskOrigin, index_secret: [u8; 16]) {
+        self.disk = MemoryDisk::new();
+        let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
+        format_directory(&disk, &self.signer, origin, index_secret).expect("the disk is empty");
+    }
+
+    pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
+        self.disk_fault = fault;
+        self.disk.set_fault(fault);
+    }
+
+    pub fn save_backup(&mut self) {
+        let marker = self.ports.0.marker.borrow().clone();
+        self.backup = Some(Backup { disk: self.disk.deep_copy(), marker });
+    }
+
+    pub fn set_clocks(&self, now_us: u64) {
+        let started_at_us = self.process.as_ref().map_or(now_us, |process| process.started_at_us);
+        let unix_ms = (START_UNIX_MS + now_us / 1000).saturating_add_signed(self.clock_offset_ms);
+        self.ports.0.now.set(Now { monotonic_us: now_us - started_at_us, unix_ms });
+    }
+}
+
+/// Indexed by region, then by replica.
+pub(crate) struct Machines(pub Vec<Vec<Machine>>);
+
+impl Index<Address> for Machines {
+    type Output = Machine;
+
+    fn index(&self, address: Address) -> &Machine {
+        &self.0[address.region.index()][usize::from(address.replica)]
+    }
+}
+
+impl IndexMut<Address> for Machines {
+    fn index_mut(&mut self, address: Address) -> &mut Machine {
+        &mut self.0[address.region.index()][usize::from(address.replica)]
+    }
+}
+
+impl World {
+    /// Starts the replica at `address`, unless it is running.
+    pub fn start_process(&mut self, address: Address) -> Verdict {
+        let machine = &mut self.machines[address];
+        if machine.process.is_some() {
+            return Ok(());
+        }
+        let config = ReplicaConfig {
+            genesis: self.genesis.clone(),
+            signer: machine.signer.clone(),
+            settings: self.scenario.settings.clone(),
+            disk: Arc::new(ObservedDisk {
+                disk: machine.disk.clone(),
+                coverage: self.coverage.clone(),
+                defers_log_sync: self.planted.bug == Some(PlantedBug::AcknowledgeBeforeSync),
+            }),
+            marker: machine.ports.0.marker.borrow().clone(),
+            incarnation: self.random.draw_u64(),
+        };
+        machine.set_clocks(self.now_us);
+        let result = Process::open(config, machine.ports.clone(), self.now_us);
+        self.check_warnings(address)?;
+        let process = match result {
+            Ok(process) => self.machines[address].process.insert(process),
+            Err(error) => return self.handle_failure(address, &error),
+        };
+        let height = process.replica.service.get_status().height;
+        self.coverage.count_if(height > 0, Counter::SnapshotLoaded);
+        Thread::ALL.into_iter().for_each(|thread| self.wake_thread(address, thread));
+        Ok(())
+    }
+
+    /// Kills the process. The kernel closes its connections and keeps its unsynced writes.
+    pub fn kill_process(&mut self, address: Address) {
+        if self.remove_process(address) {
+            self.coverage.count(Counter::ProcessCrash);
+            self.close_connections(address);
+        }
+    }
+
+    /// Ends the process without notice to its peers, and drops what was not synced.
+    pub fn cut_power(&mut self, address: Address) {
+        self.remove_process(address);
+        self.coverage.count(Counter::PowerLoss);
+        let machine = &mut self.machines[address];
+        machine.set_disk_fault(None);
+        machine.disk.crash(self.random.draw_u64());
+        machine.ports.0.marker.take();
+        machine.trust = machine.trust.min(Trust::Unverified);
+    }
+
+    pub fn schedule_restart(&mut self, address: Address) {
+        let delay_us = self.random.draw_logarithmic(8 * MILLISECOND_US..=4 * SECOND_US);
+        self.schedule_event(self.now_us + delay_us, Event::Start(address));
+    }
+
+    /// Ends a process whose actor returned `error`, which only an injected fault may cause.
+    pub fn handle_failure(&mut self, address: Address, error: &io::Error) -> Verdict {
+        tracing::info!(%error, "the replica stopped");
+        match self.machines[address].disk_fault {
+            None => fail!(Stability, "replica {address} stopped: {error}"),
+            Some(Fault::FailAfter(_)) => {
+                self.coverage.count(Counter::PowerLossDuringWrite);
+                self.cut_power(address);
+            }
+            Some(_) => {
+                self.coverage.count(Counter::DiskError);
+                self.kill_process(address);
+            }
+        }
+        self.schedule_restart(address);
+        Ok(())
+    }
+
+    /// Returns whether there was a process.
+    fn remove_process(&mut self, address: Address) -> bool {
+        let Some(process) = self.machines[address].process.take() else { return false };
+        process.clients.into_pending_jobs().for_each(|job| self.retry_job(job));
+        self.deactivate_endpoint(address, false);
+        true
+    }
+}

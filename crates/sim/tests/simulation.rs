@@ -1,0 +1,101 @@
+//! The fixed seeds, their replay, and the planted bugs.
+
+use std::num::NonZero;
+use std::ops::{ControlFlow, Range};
+
+use zledger_sim::{Counter, Counts, Options, PlantedBug, Property, run_seeds, run_simulation};
+
+const FIXED_SEEDS: Range<u64> = 0..300;
+const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
+
+fn get_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).min(12)
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_counter() {
+    let mut counts = Counts::default();
+    let failure = run_seeds(FIXED_SEEDS, &Options::default(), get_thread_count(), |report| {
+        counts += &report.counts;
+        match report.violation {
+            Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+            None => ControlFlow::Continue(()),
+        }
+    });
+    assert_eq!(failure.break_value(), None);
+    let unreached: Vec<_> = Counter::ALL.iter().filter(|&&counter| counts[counter] == 0).collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let options = Options::default();
+    let mut trace_hashes = Vec::new();
+    // The first run is on another thread, and so has other thread-local hash keys.
+    let _ = run_seeds(0..8, &options, 1, |report| {
+        assert_eq!(run_simulation(report.seed, &options), report);
+        assert!(!trace_hashes.contains(&report.trace_hash), "seed {} repeats", report.seed);
+        trace_hashes.push(report.trace_hash);
+        ControlFlow::<()>::Continue(())
+    });
+    assert_eq!(trace_hashes.len(), 8);
+}
+
+#[test]
+fn reference_cluster_recovers_from_outages_of_4_and_24_hours() {
+    for (hours, counter) in [(4, Counter::Outage4Hours), (24, Counter::Outage24Hours)] {
+        let options =
+            Options { size: REFERENCE_SIZE, outage_hours: Some(hours), ..Options::default() };
+        let report = run_simulation(hours, &options);
+        assert_eq!(report.violation, None);
+        assert_eq!(report.counts[counter], 1);
+        assert!(report.elapsed_us > hours * 3_600_000_000);
+    }
+}
+
+/// A replica that stops or panics does not count: the checker's own comparison must fail.
+fn assert_caught(bug: PlantedBug, expected: Property) {
+    let options = Options {
+        size: REFERENCE_SIZE,
+        outage_hours: Some(0),
+        planted_bug: Some(bug),
+        ..Options::default()
+    };
+    let seed = run_seeds(FIXED_SEEDS, &options, 2, |report| match report.violation {
+        Some(violation) if violation.property == expected => ControlFlow::Break(report.seed),
+        _ => ControlFlow::Continue(()),
+    });
+    let seed = seed.break_value().unwrap_or_else(|| panic!("no seed violates {expected:?}"));
+    let control = run_simulation(seed, &Options { planted_bug: None, ..options });
+    assert_eq!(control.violation, None, "seed {seed} fails without {bug:?} too");
+}
+
+#[test]
+fn acknowledgement_before_sync_is_caught() {
+    assert_caught(PlantedBug::AcknowledgeBeforeSync, Property::Durability);
+}
+
+#[test]
+fn double_credit_is_caught() {
+    assert_caught(PlantedBug::DoubleCredit, Property::ExactlyOnce);
+}
+
+#[test]
+fn refund_on_timer_is_caught() {
+    assert_caught(PlantedBug::RefundOnTimer, Property::ExactlyOnce);
+}
+
+#[test]
+fn vote_with_restored_disk_is_caught() {
+    assert_caught(PlantedBug::VoteWithRestoredDisk, Property::Durability);
+}
+
+#[test]
+fn stale_read_is_caught() {
+    assert_caught(PlantedBug::StaleRead, Property::Linearizability);
+}
+
+#[test]
+fn inconsistent_cut_is_caught() {
+    assert_caught(PlantedBug::InconsistentCut, Property::Conservation);
+}
