@@ -4,6 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use zledger_storage::{Disk, File, MemoryDisk};
 
 use crate::coverage::{Counter, Coverage};
@@ -14,19 +16,22 @@ const INDEX_RUN_PREFIX: &str = "derived-ids.run-";
 const MIRROR_PREFIX: &str = "mirror-";
 const BLOCK_RECORDS_NAME: &str = "derived-blocks";
 
+/// The log file whose sync has returned, but happens only before the next write to the log.
+type DeferredSync = Arc<Mutex<Option<Arc<dyn File>>>>;
+
 #[derive(Debug)]
 pub(crate) struct ObservedDisk {
     pub disk: MemoryDisk,
     pub coverage: Coverage,
     /// See [`PlantedBug::AcknowledgeBeforeSync`](crate::PlantedBug::AcknowledgeBeforeSync).
-    pub defers_log_sync: bool,
+    pub deferred_sync: Option<DeferredSync>,
 }
 
 impl ObservedDisk {
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
-        let defers_sync = self.defers_log_sync && name.starts_with(LOG_PREFIX);
+        let deferred_sync = self.deferred_sync.clone().filter(|_| name.starts_with(LOG_PREFIX));
         let read_coverage = (name == BLOCK_RECORDS_NAME).then(|| self.coverage.clone());
-        Arc::new(ObservedFile { file, defers_sync, read_coverage })
+        Arc::new(ObservedFile { file, deferred_sync, read_coverage })
     }
 }
 
@@ -64,8 +69,7 @@ impl Disk for ObservedDisk {
 #[derive(Debug)]
 struct ObservedFile {
     file: Arc<dyn File>,
-    /// Whether a sync returns at once, and happens only before the next write.
-    defers_sync: bool,
+    deferred_sync: Option<DeferredSync>,
     read_coverage: Option<Coverage>,
 }
 
@@ -78,14 +82,18 @@ impl File for ObservedFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        if self.defers_sync {
-            self.file.sync()?;
+        if let Some(file) = self.deferred_sync.as_ref().and_then(|it| it.lock().take()) {
+            file.sync()?;
         }
         self.file.write_at(offset, data)
     }
 
     fn sync(&self) -> io::Result<()> {
-        if self.defers_sync { Ok(()) } else { self.file.sync() }
+        let due = match &self.deferred_sync {
+            Some(deferred) => deferred.lock().replace(self.file.clone()),
+            None => Some(self.file.clone()),
+        };
+        due.map_or(Ok(()), |file| file.sync())
     }
 
     fn get_length(&self) -> io::Result<u64> {

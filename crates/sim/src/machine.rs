@@ -118,7 +118,8 @@ impl World {
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
-                defers_log_sync: self.planted.bug == Some(PlantedBug::AcknowledgeBeforeSync),
+                deferred_sync: (self.planted.bug == Some(PlantedBug::AcknowledgeBeforeSync))
+                    .then(Arc::default),
             }),
             marker: machine.ports.0.marker.borrow().clone(),
             incarnation: self.random.draw_u64(),
