@@ -38,8 +38,8 @@ pub trait Backend: Send + Sync + 'static {
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<Option<TransferRecord>>>;
 
-    /// Creates the receipt of a position that [`Self::read_transfers`] returned.
-    fn create_receipt(&self, position: Position) -> impl Reply<Receipt>;
+    /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
+    fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt>;
 
     /// Proves a transfer of the sender `bank` against `checkpoint`, by default the latest.
     fn prove_transfer(

@@ -1,11 +1,11 @@
 //! The middleware around every route: limits on the way in, metrics and headers on the way out.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
     extract::{MatchedPath, Request, State},
-    http::{header, request::Parts},
+    http::{Method, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -22,18 +22,25 @@ use crate::{
     service::Service,
 };
 
-/// The capacity for requests that hold no list of items.
+/// The capacity for writes that hold no list of items.
 pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
-/// The capacity for the others, in body bytes: about 400,000 transfers.
+/// The capacity for the other writes, in body bytes: about 400,000 transfers.
 const BATCH_CAPACITY_BYTES: usize = 64 << 20;
 const MIN_BATCH_COST_BYTES: usize = 4 << 10;
+/// The capacity for reads of one item.
+const READ_CAPACITY_REQUESTS: usize = 8192;
+/// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
+const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
+const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Separate pools, so that a bank's batches cannot starve its own single requests.
+/// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
 pub(crate) struct Pools {
     single: Arc<FairPool<Principal>>,
     batch: Arc<FairPool<Principal>>,
+    read: Arc<FairPool<Principal>>,
+    large_read: Arc<FairPool<Principal>>,
 }
 
 impl Pools {
@@ -41,6 +48,31 @@ impl Pools {
         Self {
             single: FairPool::new(SINGLE_CAPACITY_REQUESTS),
             batch: FairPool::new(BATCH_CAPACITY_BYTES),
+            read: FairPool::new(READ_CAPACITY_REQUESTS),
+            large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
+        }
+    }
+}
+
+/// A handler that runs to its end even if its client cancels the request. The replica's queues
+/// still hold the work, so releasing its permit early would let a retry storm grow them.
+struct Uncancellable(Option<Pin<Box<dyn Future<Output = Response> + Send>>>);
+
+impl Uncancellable {
+    async fn run(handler: impl Future<Output = Response> + Send + 'static) -> Response {
+        let mut this = Self(Some(Box::pin(handler)));
+        let response = this.0.as_mut().expect("just stored").await;
+        this.0 = None;
+        response
+    }
+}
+
+impl Drop for Uncancellable {
+    fn drop(&mut self) {
+        if let (Some(handler), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
+            && !std::thread::panicking()
+        {
+            runtime.spawn(handler);
         }
     }
 }
@@ -56,8 +88,8 @@ pub(crate) async fn guard_request<B: Backend>(
     let (parts, mut body) = request.into_parts();
     let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
         Ok((permit, bytes)) => {
-            let response = next.run(Request::from_parts(parts, bytes.into())).await;
-            attach_permit(response, permit).await
+            let request = Request::from_parts(parts, bytes.into());
+            Uncancellable::run(async { attach_permit(next.run(request).await, permit).await }).await
         }
         Err(error) => {
             discard_body(&parts, body);
@@ -82,18 +114,26 @@ async fn admit_request(
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
-    let is_batch = matches!(route.rsplit('/').next(), Some("batch" | "bulk" | "lookup"));
+    let last_segment = route.rsplit('/').next();
+    let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup"));
+    let is_large_read =
+        matches!(last_segment, Some("lookup" | "proof")) || route.starts_with("/v1/audit/");
     let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };
     let length = body.size_hint().exact().unwrap_or(limit as u64);
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
-    let permit = match is_batch {
-        true => pools.batch.try_acquire(principal, (length as usize).max(MIN_BATCH_COST_BYTES)),
-        false => pools.single.try_acquire(principal, 1),
+    let (pool, cost) = if is_large_read {
+        (&pools.large_read, (length as usize).max(MIN_LARGE_READ_COST_BYTES))
+    } else if is_batch {
+        (&pools.batch, (length as usize).max(MIN_BATCH_COST_BYTES))
+    } else if parts.method == Method::POST {
+        (&pools.single, 1)
+    } else {
+        (&pools.read, 1)
     };
-    let permit = permit.ok_or_else(|| {
+    let permit = pool.try_acquire(principal, cost).ok_or_else(|| {
         Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
     })?;
     Ok((permit, read_body(body, limit).await?))

@@ -28,7 +28,8 @@ pub trait Ports {
     /// Reads the clocks.
     fn now(&self) -> Now;
 
-    /// Queues `effect` without blocking. Effects for one actor arrive in the order sent.
+    /// Queues `effect` without blocking. Effects for one actor arrive in the order sent. One that
+    /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);
 
     /// Replaces the rejoin marker, which must survive a process crash but not a reboot.

@@ -1,4 +1,7 @@
 //! Reads that another replica must answer: a mirror holder, or the leader of another region.
+//!
+//! The same actor does the work that takes milliseconds, which is proving and loading old blocks.
+//! It does one job at a time, fairly among banks, and handles all other inputs between jobs.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,13 +10,18 @@ use std::sync::Arc;
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    AccountId, CertifiedHead, EventProof, Lane, RegionId, RemoteAccount, RequestKey,
+    AccountId, BankId, CertifiedHead, EventProof, Lane, RegionId, RemoteAccount, RequestKey,
 };
 
 use crate::context::Context;
+use crate::fair_queue::FairQueue;
 use crate::gateway_host::RoutedMessage;
 use crate::history::{HistoryReader, Side};
+use crate::node::EXPIRY_INTERVAL_US;
 use crate::{Actor, GatewayInput, PeerMessage, Ports};
+
+/// The capacity of the job queue, of which one bank in one region gets at most half.
+const MAX_JOB_COUNT: usize = 1024;
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +114,13 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
+    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
+    Run(BankId, Box<dyn FnOnce() + Send>),
+}
+
+enum Job {
+    Answer { caller: Address, id: u64, call: Call },
+    Run(Box<dyn FnOnce() + Send>),
 }
 
 struct PendingCall {
@@ -120,11 +135,20 @@ pub struct CallHost {
     pending: BTreeMap<u64, PendingCall>,
     /// Starts at a random value, so that no result for an earlier process matches a call.
     next_id: u64,
+    next_expiry_us: u64,
+    /// By the requesting region and the bank.
+    jobs: FairQueue<(RegionId, BankId), Job>,
 }
 
 impl CallHost {
     pub(crate) fn new(context: Arc<Context>, seed: u64) -> Self {
-        Self { context, pending: BTreeMap::new(), next_id: seed >> 1 }
+        Self {
+            context,
+            pending: BTreeMap::new(),
+            next_id: seed >> 1,
+            next_expiry_us: 0,
+            jobs: FairQueue::new(MAX_JOB_COUNT),
+        }
     }
 
     fn get_own_address(&self) -> Address {
@@ -152,21 +176,28 @@ impl CallHost {
         }
     }
 
+    fn answer_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
+        let result = call.answer(&self.context).unwrap_or_else(|error| {
+            tracing::error!(%error, ?call, "cannot answer a call");
+            CallResult::Unavailable
+        });
+        self.send_result(caller, id, result, ports);
+    }
+
+    fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
+        let (from, body) = (self.get_own_address(), Body::Result(result));
+        self.route(Box::new(CallMessage { from, to, id, body }), ports);
+    }
+
     fn deliver(&mut self, CallMessage { from, id, body, .. }: CallMessage, ports: &impl Ports) {
         match body {
-            Body::Call(call) => {
-                let result = call.answer(&self.context).unwrap_or_else(|error| {
-                    tracing::error!(%error, ?call, "cannot answer a call");
-                    CallResult::Unavailable
-                });
-                let reply = CallMessage {
-                    from: self.get_own_address(),
-                    to: from,
-                    id,
-                    body: Body::Result(result),
-                };
-                self.route(Box::new(reply), ports);
+            Body::Call(call @ Call::ProveSteps { key, .. }) => {
+                let job = Job::Answer { caller: from, id, call };
+                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
+                    self.send_result(from, id, CallResult::Unavailable, ports);
+                }
             }
+            Body::Call(call) => self.answer_call(from, id, call, ports),
             Body::Result(result) => {
                 let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
                 if let Some((_, call)) = self.pending.extract_if(id..=id, is_callee).next() {
@@ -183,6 +214,10 @@ impl Actor for CallHost {
     fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
         let message = match input {
             CallInput::Message(message) => message,
+            CallInput::Run(bank, work) => {
+                _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+                return Ok(());
+            }
             CallInput::Start { to, call, timeout_us, reply } => {
                 let (id, deadline_us) = (self.next_id, ports.now().monotonic_us + timeout_us);
                 self.next_id += 1;
@@ -200,8 +235,17 @@ impl Actor for CallHost {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        match self.jobs.pop() {
+            Some(Job::Answer { caller, id, call }) => self.answer_call(caller, id, call, ports),
+            Some(Job::Run(work)) => work(),
+            None => {}
+        }
         let now_us = ports.now().monotonic_us;
-        self.pending.retain(|_, call| call.deadline_us > now_us);
-        Ok(self.pending.values().map(|call| call.deadline_us).min())
+        if now_us >= self.next_expiry_us {
+            self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
+            self.pending.retain(|_, call| call.deadline_us > now_us);
+        }
+        let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
+        Ok(if self.jobs.is_empty() { expiry_us } else { Some(now_us) })
     }
 }

@@ -1,5 +1,6 @@
 //! The execution actor: it owns the state machine, and turns committed entries into history.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,6 +12,7 @@ use zledger_types::{LinkMode, RegionView};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::node::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
 
 /// While a link reconciles, a snapshot waits until it is overdue by this factor.
@@ -30,6 +32,8 @@ pub enum ExecutorInput {
         /// Whether the node waits for [`NodeInput::Executed`].
         needs_reply: bool,
     },
+    /// Runs a query that takes about as long as a large block, after the blocks that are waiting.
+    LargeQuery(Query),
     /// Gives the mirror the accounts that changed after this height, as of the next seal.
     RequestScan(u64),
 }
@@ -40,6 +44,9 @@ pub struct Executor {
     ledger: Ledger,
     outbox: Files,
     scan_requests: Vec<u64>,
+    /// The inputs that wait for the id index to flush. The node's window bounds them.
+    deferred: VecDeque<ExecutorInput>,
+    large_queries: VecDeque<Query>,
     /// The work that a restart would repeat, in units of one transfer.
     weight_since_snapshot: u64,
 }
@@ -47,7 +54,15 @@ pub struct Executor {
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
         let outbox = context.history.files.clone();
-        Self { context, ledger, outbox, scan_requests: Vec::new(), weight_since_snapshot: 0 }
+        Self {
+            context,
+            ledger,
+            outbox,
+            scan_requests: Vec::new(),
+            deferred: VecDeque::new(),
+            large_queries: VecDeque::new(),
+            weight_since_snapshot: 0,
+        }
     }
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
@@ -100,26 +115,46 @@ impl Executor {
         let factor = if is_draining { MAX_SNAPSHOT_DELAY_FACTOR } else { 1 };
         self.weight_since_snapshot >= factor * base + stagger
     }
+
+    /// Handles the deferred inputs, unless the id index has no room for more keys.
+    fn handle_deferred(&mut self, ports: &impl Ports) -> io::Result<()> {
+        while let Some(input) =
+            self.deferred.pop_front_if(|_| !self.context.history.index.is_full())
+        {
+            match input {
+                ExecutorInput::Execute { entries, queries, needs_reply } => {
+                    entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
+                    queries.into_iter().for_each(|query| query(&self.ledger));
+                    if needs_reply {
+                        ports.send(NodeInput::Executed);
+                    }
+                }
+                ExecutorInput::LargeQuery(query) => self.large_queries.push_back(query),
+                ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Actor for Executor {
     type Input = ExecutorInput;
 
     fn handle(&mut self, input: ExecutorInput, ports: &impl Ports) -> io::Result<()> {
-        match input {
-            ExecutorInput::Execute { entries, queries, needs_reply } => {
-                entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
-                queries.into_iter().for_each(|query| query(&self.ledger));
-                if needs_reply {
-                    ports.send(NodeInput::Executed);
-                }
-            }
-            ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
-        }
-        Ok(())
+        self.deferred.push_back(input);
+        self.handle_deferred(ports)
     }
 
-    fn poll(&mut self, _ports: &impl Ports) -> io::Result<Option<u64>> {
-        Ok(None)
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        self.handle_deferred(ports)?;
+        if let Some(query) = self.large_queries.pop_front() {
+            query(&self.ledger);
+        }
+        let delay_us = match (self.large_queries.is_empty(), self.deferred.is_empty()) {
+            (false, _) => Some(0),
+            (true, false) => Some(TICK_US),
+            (true, true) => None,
+        };
+        Ok(delay_us.map(|delay_us| ports.now().monotonic_us + delay_us))
     }
 }

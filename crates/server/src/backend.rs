@@ -44,8 +44,8 @@ impl Backend for ServiceBackend {
         self.0.read_transfers(bank, ids)
     }
 
-    fn create_receipt(&self, position: Position) -> impl Reply<Receipt> {
-        std::future::ready(self.0.create_receipt(position))
+    fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt> {
+        self.0.create_receipt(bank, position)
     }
 
     fn prove_transfer(

@@ -8,6 +8,7 @@ mod backend;
 mod marker;
 mod peers;
 mod ports;
+mod queue;
 mod threads;
 mod wan;
 

@@ -15,36 +15,40 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
-use zledger_replica::{NodeInput, PeerMessage, Ports};
+use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, RegionId};
 
 use crate::ports::ServerPorts;
+use crate::queue::{Budget, Queued};
 
 const PROTOCOL: &[u8] = b"zledger-peer/1";
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A connection is not read while this much from its peer waits for the node.
+const MAX_UNHANDLED_BYTES: usize = 16 << 20;
+const MAX_PENDING_HANDSHAKES: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// Ends a connection whose peer vanished, instead of backing off for minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// An encoded message, and its share of the queue's capacity.
-type Frame = (Vec<u8>, OwnedSemaphorePermit);
+/// An encoded message.
+type Frame = Queued<Vec<u8>>;
 
 /// The messages for one peer.
 pub(crate) struct PeerQueue {
     frames: mpsc::UnboundedSender<Frame>,
-    capacity: Arc<Semaphore>,
+    budget: Budget,
 }
 
 impl PeerQueue {
     pub fn send(&self, message: &PeerMessage) {
         let frame = message.encode();
-        if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(frame.capacity() as u32) {
-            _ = self.frames.send((frame, permit));
+        if let Some(charge) = self.budget.try_charge(frame.capacity()) {
+            _ = self.frames.send(Queued::new(frame, Some(charge)));
         }
     }
 }
@@ -62,6 +66,8 @@ struct Acceptor {
     tls: TlsAcceptor,
     genesis: Arc<Genesis>,
     region: RegionId,
+    /// By replica index.
+    budgets: Arc<[Budget]>,
 }
 
 /// The connections before they start.
@@ -85,17 +91,17 @@ impl PeerNetwork {
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         for (replica, peer) in (0..).zip(&config.peers) {
             let (sender, frames) = mpsc::unbounded_channel();
-            queues.push(PeerQueue {
-                frames: sender,
-                capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-            });
+            queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
                 let (address, connector) = (peer.peer_address, connector.clone());
                 dialers.push(Dialer { replica, address, server_name, connector, frames });
             }
         }
-        let acceptor = Acceptor { tls: TlsAcceptor::from(Arc::new(server_tls)), genesis, region };
+        let replica_keys = &genesis.regions()[region.index()].replica_keys;
+        let budgets = replica_keys.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
+        let acceptor =
+            Acceptor { tls: TlsAcceptor::from(Arc::new(server_tls)), genesis, region, budgets };
         Ok((Self { dialers, acceptor }, queues))
     }
 
@@ -140,7 +146,7 @@ impl Dialer {
                 // The peer sends nothing, so a read ends only with the connection.
                 read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
             }
-            for (frame, _permit) in frames.drain(..) {
+            for frame in frames.drain(..).map(Queued::into_input) {
                 stream.write_u32_le(frame.len() as u32).await?;
                 stream.write_all(&frame).await?;
             }
@@ -151,12 +157,14 @@ impl Dialer {
 
 impl Acceptor {
     async fn run(self, listener: TcpListener, ports: ServerPorts) {
+        let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
         loop {
+            let handshake = handshakes.clone().acquire_owned().await.expect("never closed");
             match listener.accept().await {
                 Ok((stream, address)) => {
                     let (acceptor, ports) = (self.clone(), ports.clone());
                     tokio::spawn(async move {
-                        let Err(error) = acceptor.serve(stream, &ports).await;
+                        let Err(error) = acceptor.serve(stream, handshake, &ports).await;
                         tracing::debug!(%address, %error, "a connection from a replica ended");
                     });
                 }
@@ -168,9 +176,15 @@ impl Acceptor {
         }
     }
 
-    async fn serve(&self, stream: TcpStream, ports: &ServerPorts) -> io::Result<Infallible> {
+    async fn serve(
+        &self,
+        stream: TcpStream,
+        handshake: OwnedSemaphorePermit,
+        ports: &ServerPorts,
+    ) -> io::Result<Infallible> {
         let stream =
             timeout(HANDSHAKE_TIMEOUT, self.tls.accept(configure_socket(stream)?)).await??;
+        drop(handshake);
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let replica = match certificate
             .and_then(|certificate| identify_replica(&self.genesis, certificate))
@@ -189,7 +203,14 @@ impl Acceptor {
                 }
                 frame.resize(length, 0);
                 stream.read_exact(&mut frame).await?;
-                ports.send(PeerMessage::decode(&frame)?.into_input(replica));
+                match PeerMessage::decode(&frame)?.into_input(replica) {
+                    input @ Effect::Node(_) => {
+                        let charge = self.budgets[usize::from(replica)].charge(length).await;
+                        ports.send_charged(input, Some(charge));
+                    }
+                    // Waiting for another actor would delay the consensus messages behind this one.
+                    input => ports.send(input),
+                }
             }
         }
         .await;

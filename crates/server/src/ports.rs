@@ -1,7 +1,7 @@
 //! The real clock, and the queues between a replica's threads.
 //!
-//! The queues have no limit of their own. Each producer bounds what it has outstanding: the API by
-//! admitted requests, consensus by its windows, and the node by unexecuted bytes.
+//! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
+//! dropped when that is exhausted. `docs/back-pressure.md` lists every queue and its bound.
 
 use std::io;
 use std::sync::Arc;
@@ -10,33 +10,34 @@ use std::time::{Duration, Instant, SystemTime};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tokio::sync::mpsc;
 use zledger_replica::{
-    CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob,
-    WriteBatch,
+    CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, SheddingClass,
+    SnapshotJob, WriteBatch,
 };
 use zledger_types::Now;
 use zledger_wan::Wan;
 
 use crate::marker::MarkerFile;
 use crate::peers::PeerQueue;
+use crate::queue::{Budget, Charge, Queued};
 
 pub(crate) struct Senders {
-    node: mpsc::UnboundedSender<NodeInput>,
-    log: Sender<WriteBatch>,
-    executor: Sender<ExecutorInput>,
-    pub gateway: Sender<GatewayInput>,
-    mirror: Sender<MirrorInput>,
-    calls: Sender<CallInput>,
-    snapshots: Sender<SnapshotJob>,
+    node: mpsc::UnboundedSender<Queued<NodeInput>>,
+    log: Sender<Queued<WriteBatch>>,
+    executor: Sender<Queued<ExecutorInput>>,
+    pub gateway: Sender<Queued<GatewayInput>>,
+    mirror: Sender<Queued<MirrorInput>>,
+    calls: Sender<Queued<CallInput>>,
+    snapshots: Sender<Queued<SnapshotJob>>,
 }
 
 pub(crate) struct Receivers {
-    pub node: mpsc::UnboundedReceiver<NodeInput>,
-    pub log: Receiver<WriteBatch>,
-    pub executor: Receiver<ExecutorInput>,
-    pub gateway: Receiver<GatewayInput>,
-    pub mirror: Receiver<MirrorInput>,
-    pub calls: Receiver<CallInput>,
-    pub snapshots: Receiver<SnapshotJob>,
+    pub node: mpsc::UnboundedReceiver<Queued<NodeInput>>,
+    pub log: Receiver<Queued<WriteBatch>>,
+    pub executor: Receiver<Queued<ExecutorInput>>,
+    pub gateway: Receiver<Queued<GatewayInput>>,
+    pub mirror: Receiver<Queued<MirrorInput>>,
+    pub calls: Receiver<Queued<CallInput>>,
+    pub snapshots: Receiver<Queued<SnapshotJob>>,
 }
 
 pub(crate) fn create_queues() -> (Senders, Receivers) {
@@ -70,6 +71,8 @@ struct Shared {
     peers: Vec<PeerQueue>,
     wan: Wan,
     marker: MarkerFile,
+    /// By class.
+    budgets: [Budget; SheddingClass::ALL.len()],
 }
 
 #[derive(Clone)]
@@ -77,7 +80,28 @@ pub(crate) struct ServerPorts(Arc<Shared>);
 
 impl ServerPorts {
     pub fn new(senders: Senders, peers: Vec<PeerQueue>, wan: Wan, marker: MarkerFile) -> Self {
-        Self(Arc::new(Shared { start: Instant::now(), senders, peers, wan, marker }))
+        let budgets = SheddingClass::ALL.map(|_| Budget::new(SheddingClass::MAX_QUEUED_BYTES));
+        Self(Arc::new(Shared { start: Instant::now(), senders, peers, wan, marker, budgets }))
+    }
+
+    /// A send fails only if the receiving thread has failed, which ends the process.
+    pub fn send_charged(&self, effect: Effect, charge: Charge) {
+        let Shared { senders, peers, wan, .. } = &*self.0;
+        match effect {
+            Effect::Node(input) => _ = senders.node.send(Queued::new(input, charge)),
+            Effect::Log(batch) => _ = senders.log.send(Queued::new(batch, charge)),
+            Effect::Executor(input) => _ = senders.executor.send(Queued::new(input, charge)),
+            Effect::Gateway(input) => _ = senders.gateway.send(Queued::new(input, charge)),
+            Effect::Mirror(input) => _ = senders.mirror.send(Queued::new(input, charge)),
+            Effect::Call(input) => _ = senders.calls.send(Queued::new(input, charge)),
+            Effect::Snapshot(job) => _ = senders.snapshots.send(Queued::new(job, charge)),
+            Effect::Peer((replica, message)) => {
+                if let Some(queue) = peers.get(usize::from(replica)) {
+                    queue.send(&message);
+                }
+            }
+            Effect::Wan(command) => crate::wan::execute(wan, command),
+        }
     }
 
     pub fn to_instant(&self, monotonic_us: u64) -> Instant {
@@ -93,23 +117,14 @@ impl Ports for ServerPorts {
         }
     }
 
-    /// A send fails only if the receiving thread has failed, which ends the process.
     fn send(&self, effect: impl Into<Effect>) {
-        let Shared { senders, peers, wan, .. } = &*self.0;
-        match effect.into() {
-            Effect::Node(input) => _ = senders.node.send(input),
-            Effect::Log(batch) => _ = senders.log.send(batch),
-            Effect::Executor(input) => _ = senders.executor.send(input),
-            Effect::Gateway(input) => _ = senders.gateway.send(input),
-            Effect::Mirror(input) => _ = senders.mirror.send(input),
-            Effect::Call(input) => _ = senders.calls.send(input),
-            Effect::Snapshot(job) => _ = senders.snapshots.send(job),
-            Effect::Peer((replica, message)) => {
-                if let Some(queue) = peers.get(usize::from(replica)) {
-                    queue.send(&message);
-                }
-            }
-            Effect::Wan(command) => crate::wan::execute(wan, command),
+        let effect = effect.into();
+        let Some((class, byte_count)) = effect.get_shedding_cost() else {
+            return self.send_charged(effect, None);
+        };
+        match self.0.budgets[class as usize].try_charge(byte_count) {
+            Some(charge) => self.send_charged(effect, Some(charge)),
+            None => tracing::debug!(?class, "dropped an input, because its queue is full"),
         }
     }
 

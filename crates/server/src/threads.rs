@@ -11,6 +11,7 @@ use zledger_replica::{Actor, Node, NodeInput, Replica, Service};
 
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
+use crate::queue::Queued;
 
 /// The most inputs that an actor handles between two polls.
 const MAX_INPUT_BATCH: usize = 1024;
@@ -56,7 +57,7 @@ fn spawn_thread(
 fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
     name: &'static str,
     mut actor: A,
-    inputs: Receiver<A::Input>,
+    inputs: Receiver<Queued<A::Input>>,
     ports: &ServerPorts,
 ) -> io::Result<()> {
     let ports = ports.clone();
@@ -67,7 +68,7 @@ fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
                 None => inputs.recv().ok(),
             };
             for input in first.into_iter().chain(inputs.try_iter()).take(MAX_INPUT_BATCH) {
-                actor.handle(input, &ports)?;
+                actor.handle(input.into_input(), &ports)?;
             }
         }
     })
@@ -75,7 +76,7 @@ fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
 
 async fn run_node(
     mut node: Node,
-    mut queue: UnboundedReceiver<NodeInput>,
+    mut queue: UnboundedReceiver<Queued<NodeInput>>,
     ports: &ServerPorts,
 ) -> io::Result<Infallible> {
     let mut inputs = Vec::new();
@@ -95,6 +96,6 @@ async fn run_node(
             _ = queue.recv_many(&mut inputs, MAX_INPUT_BATCH) => {}
             () = &mut timer => {}
         }
-        inputs.drain(..).try_for_each(|input| node.handle(input, ports))?;
+        inputs.drain(..).try_for_each(|input| node.handle(input.into_input(), ports))?;
     }
 }

@@ -9,12 +9,14 @@ use zledger_replica::{GatewayInput, WanCommand, WanInput};
 use zledger_types::{Genesis, Lane, RegionId, Signer};
 use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
+use crate::queue::Queued;
+
 /// Starts the transport on the current runtime. It stays inactive until the replica leads.
 pub(crate) fn start(
     config: &ServerConfig,
     genesis: &Arc<Genesis>,
     signer: &Signer,
-    gateway: Sender<GatewayInput>,
+    gateway: Sender<Queued<GatewayInput>>,
 ) -> anyhow::Result<Wan> {
     let peers = config.remote_regions.iter().map(|remote| {
         let name = &remote.name;
@@ -49,7 +51,8 @@ pub(crate) fn start(
                 (region, WanInput::ProbeReply(round_trip))
             }
         };
-        _ = gateway.send(GatewayInput::Wan(RegionId(region), input));
+        // The transport bounds the payloads that are not yet dropped.
+        _ = gateway.send(Queued::new(GatewayInput::Wan(RegionId(region), input), None));
     })?)
 }
 

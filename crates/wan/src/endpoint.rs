@@ -9,6 +9,7 @@ use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::udp::UdpSocketState;
 use quinn::{ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
+use tokio::sync::Semaphore;
 
 use crate::congestion::RateControllerFactory;
 use crate::{Identify, PeerReplica, StartError, WanConfig};
@@ -37,6 +38,8 @@ pub(crate) struct Peer {
     pub endpoint: Endpoint,
     pub client_config: ClientConfig,
     pub server_config: Arc<ServerConfig>,
+    /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
+    pub delivery_budget: Arc<Semaphore>,
 }
 
 pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
@@ -64,6 +67,7 @@ pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer
             endpoint: endpoint.clone(),
             client_config,
             server_config: Arc::new(server_config),
+            delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
         }
     });
     let peers = peers.collect();

@@ -65,6 +65,11 @@ pub(crate) enum SessionError {
     MessageTooLarge(usize),
     #[error("the {0:?} queue exceeds its limit of {limit} bytes", limit = .0.get_queue_limit())]
     QueueOverflow(Lane),
+    #[error(
+        "the application holds over {} bytes of delivered messages",
+        crate::MAX_UNCONSUMED_BYTES
+    )]
+    Unconsumed,
     #[error("the peer did not respond in time")]
     Timeout,
     #[error("a newer session replaced this one")]
@@ -89,6 +94,7 @@ impl SessionError {
             | Self::Identity { .. }
             | Self::Protocol(_)
             | Self::MessageTooLarge(_)
+            | Self::Unconsumed
             | Self::QueueOverflow(_) => true,
             _ => false,
         }

@@ -106,6 +106,10 @@ pub struct SessionStatistics {
     pub lost_packets: u64,
 }
 
+/// A session ends if the payloads from its region that were delivered and not yet dropped would
+/// exceed this size.
+pub const MAX_UNCONSUMED_BYTES: usize = 128 << 20;
+
 type EventHandler = Arc<dyn Fn(WanEvent) + Send + Sync>;
 
 /// A handle to the transport, usable from any thread. Dropping the last clone stops it.

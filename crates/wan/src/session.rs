@@ -1,9 +1,10 @@
 //! An established session: its lanes, its probes and its silence timeout.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
@@ -18,6 +19,20 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A probe datagram is one of these bytes, then the requester's clock in microseconds.
 const PROBE_REQUEST: u8 = 0;
 const PROBE_REPLY: u8 = 1;
+/// The bookkeeping charged for each delivered message, which bounds their number.
+const DELIVERY_OVERHEAD_BYTES: usize = 256;
+
+/// A message, and its share of the link's delivery budget.
+struct Delivery {
+    payload: Bytes,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Delivery {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}
 
 /// The part of a session that other threads use.
 #[derive(Debug)]
@@ -66,6 +81,7 @@ pub(crate) struct Session {
     failure: mpsc::Receiver<SessionError>,
     segments: mpsc::Receiver<Segment>,
     reassemblers: [Reassembler; 3],
+    delivery_budget: Arc<Semaphore>,
     probe_timer: Interval,
     start: Instant,
     last_heard: Instant,
@@ -111,6 +127,7 @@ impl Session {
             failure,
             segments,
             reassemblers: Lane::ALL.map(Reassembler::new),
+            delivery_budget: peer.delivery_budget.clone(),
             probe_timer,
             start: Instant::now(),
             last_heard: Instant::now(),
@@ -190,6 +207,10 @@ impl Session {
         let reassembler = &mut self.reassemblers[lane as usize];
         reassembler.insert_segment(segment)?;
         while let Some(payload) = reassembler.take_message()? {
+            let cost = (payload.len() + DELIVERY_OVERHEAD_BYTES) as u32;
+            let charge = self.delivery_budget.clone().try_acquire_many_owned(cost);
+            let _charge = charge.map_err(|_| SessionError::Unconsumed)?;
+            let payload = Bytes::from_owner(Delivery { payload, _charge });
             on_event(WanEvent::Message { region: self.region, lane, payload });
         }
         Ok(())

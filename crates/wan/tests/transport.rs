@@ -9,7 +9,7 @@ use bytes::Bytes;
 use common::{Leader, Network, TIMEOUT};
 use tokio::time::{sleep, timeout};
 use zledger_testbed::relay::LinkConditions;
-use zledger_wan::{Lane, MAX_MESSAGE_BYTES, Wan, WanEvent};
+use zledger_wan::{Lane, MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, Wan, WanEvent};
 
 fn create_conditions(rtt_ms: f64, loss_percent: f64) -> LinkConditions {
     LinkConditions { rtt_ms, loss_percent, bandwidth_mbit: 100.0, ..Default::default() }
@@ -262,4 +262,28 @@ async fn invalid_config_is_refused() {
         Wan::start(config, drop).unwrap_err().to_string(),
         "server_name \"not a name\" is neither a DNS name nor an IP address"
     );
+}
+
+#[tokio::test]
+async fn application_that_keeps_too_many_messages_loses_the_session() {
+    let network = Network::new(2, LinkConditions { bandwidth_mbit: 2000.0, ..Default::default() });
+    let mut leaders = [0, 1].map(|region| {
+        let mut config = network.create_config((region, 0));
+        config.peers[0].bandwidth_mbit = 1000;
+        Leader::start(config, 1)
+    });
+    let [first, second] = &mut leaders;
+    first.expect_connected().await;
+    second.expect_connected().await;
+    let (message, mut kept) = (Bytes::from(vec![0; MAX_MESSAGE_BYTES]), Vec::new());
+    for _ in 1..MAX_UNCONSUMED_BYTES / MAX_MESSAGE_BYTES {
+        first.send(Lane::Bulk, message.clone());
+        kept.push(receive_message(second).await);
+    }
+    first.send(Lane::Bulk, message.clone());
+    expect_new_session(second).await;
+    expect_new_session(first).await;
+    kept.clear();
+    first.send(Lane::Bulk, message.clone());
+    assert!(receive_message(second).await.1 == message);
 }

@@ -13,5 +13,6 @@ mod holds;
 mod hot_account;
 mod idempotency;
 mod init_command;
+mod overload;
 mod support;
 mod walk_through;

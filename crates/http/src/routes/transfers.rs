@@ -112,7 +112,7 @@ pub(crate) async fn get_transfer<B: Backend>(
     let id = parse_transfer_id(&id)?;
     let sender = service.create_validator(principal).resolve_sender(query.bank)?;
     let record = read_transfer(&*service.backend, principal, sender, id).await?;
-    let receipt = service.backend.create_receipt(record.position).await?;
+    let receipt = service.backend.create_receipt(sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
 

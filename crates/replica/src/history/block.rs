@@ -78,14 +78,17 @@ impl ExecutedBlock {
         found.unwrap_or_else(|| panic!("block {} has no event {index}", self.height()))
     }
 
-    pub fn prove_events(&self, indexes: Range<u32>) -> Vec<Hash> {
-        let tree = self.tree.get_or_init(|| {
+    pub fn get_tree(&self) -> &MemoryTree {
+        self.tree.get_or_init(|| {
             let tree = self.record.results.build_tree(&self.block);
             assert_eq!(tree.head(), self.record.header.events, "a stored block changed");
             tree
-        });
+        })
+    }
+
+    pub fn prove_events(&self, indexes: Range<u32>) -> Vec<Hash> {
         let range = indexes.start.into()..indexes.end.into();
-        let Ok(proof) = prove_range(tree, range, self.record.header.events.size);
+        let Ok(proof) = prove_range(self.get_tree(), range, self.record.header.events.size);
         proof
     }
 

@@ -43,6 +43,9 @@ pub(crate) struct HistoryReader<'a> {
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
     resolution_hints: [u64; MAX_REGION_COUNT],
+    /// If present, the only blocks that may be read besides the cached ones.
+    loaded_blocks: Option<&'a [Arc<ExecutedBlock>]>,
+    missing_height: Option<u64>,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -55,7 +58,19 @@ impl<'a> HistoryReader<'a> {
             height,
             recent_blocks: Vec::new(),
             resolution_hints: Default::default(),
+            loaded_blocks: None,
+            missing_height: None,
         }
+    }
+
+    /// Returns a reader that fails instead of loading a block from disk, which takes milliseconds.
+    pub fn without_loading(history: &'a History, loaded_blocks: &'a [Arc<ExecutedBlock>]) -> Self {
+        Self { loaded_blocks: Some(loaded_blocks), ..Self::new(history) }
+    }
+
+    /// The block at which a reader [`Self::without_loading`] failed.
+    pub fn missing_height(&self) -> Option<u64> {
+        self.missing_height
     }
 
     /// Lookups find every event up to this height, and none above it.
@@ -75,7 +90,15 @@ impl<'a> HistoryReader<'a> {
         if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
             self.recent_blocks.remove(0);
         }
-        let block = self.history.read_block(height)?;
+        let block = match self.loaded_blocks {
+            None => self.history.read_block(height)?,
+            Some(blocks) => {
+                let loaded = || blocks.iter().find(|block| block.height() == height).cloned();
+                let block = self.history.get_cached_block(height).or_else(loaded);
+                self.missing_height = block.is_none().then_some(height);
+                block.ok_or(io::ErrorKind::WouldBlock)?
+            }
+        };
         self.recent_blocks.push(block.clone());
         Ok(block)
     }

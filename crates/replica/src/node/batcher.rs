@@ -1,20 +1,21 @@
 //! The leader's queues, and the blocks that it forms from them.
 //!
 //! Local requests go first in every block, then control commands, then the deliveries that the
-//! pacer allows.
+//! pacer allows. The banks share the submission queues fairly.
 
 use std::collections::VecDeque;
 
-use zledger_types::{Block, Command, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
+use zledger_types::{BankId, Block, Command, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
 
 use super::admission::RecentKeys;
 use super::pacer::Pacer;
 use super::seal_timer::{SealTimer, Unsealed};
 use super::{Placement, Submission, SubmitError};
+use crate::fair_queue::FairQueue;
 
 /// Submissions up to this weight overtake heavier ones, and their latency steers the pacer.
 const MAX_SMALL_WEIGHT: usize = 64;
-/// The weight at which a queue refuses submissions.
+/// The capacity of each submission queue, of which one bank gets at most half.
 const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
 /// A block takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
@@ -78,8 +79,8 @@ struct Unexecuted {
 pub(super) struct Batcher {
     region: RegionId,
     keys: RecentKeys,
-    small: Queue<Queued>,
-    large: Queue<Queued>,
+    small: FairQueue<BankId, Queued>,
+    large: FairQueue<BankId, Queued>,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
     unexecuted: VecDeque<Unexecuted>,
@@ -93,8 +94,8 @@ impl Batcher {
         Self {
             region,
             keys: RecentKeys::new(last_height),
-            small: Queue::new(),
-            large: Queue::new(),
+            small: FairQueue::new(MAX_QUEUE_WEIGHT),
+            large: FairQueue::new(MAX_QUEUE_WEIGHT),
             controls: Queue::new(),
             deliveries: Queue::new(),
             unexecuted: VecDeque::new(),
@@ -111,11 +112,9 @@ impl Batcher {
     ) -> Result<(), SubmitError> {
         let weight = submission.requests.iter().map(Request::get_weight).sum();
         let queue = if weight <= MAX_SMALL_WEIGHT { &mut self.small } else { &mut self.large };
-        if queue.weight + weight > MAX_QUEUE_WEIGHT {
-            return Err(SubmitError::Overloaded);
-        }
-        queue.push(Queued { origin, submission, arrived_at_us: now.monotonic_us }, weight);
-        Ok(())
+        let bank = submission.requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let queued = Queued { origin, submission, arrived_at_us: now.monotonic_us };
+        queue.push(bank, queued, weight).map_err(|_| SubmitError::Overloaded)
     }
 
     /// The gateway and the mirror bound how many commands they have outstanding.
@@ -141,10 +140,7 @@ impl Batcher {
 
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
-        if !(self.small.items.is_empty()
-            && self.large.items.is_empty()
-            && self.controls.items.is_empty())
-        {
+        if !(self.small.is_empty() && self.large.is_empty() && self.controls.items.is_empty()) {
             0
         } else if !self.deliveries.items.is_empty() && self.get_delivery_window() > 0 {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
@@ -158,7 +154,7 @@ impl Batcher {
         let mut block = Block { time_ms: now.unix_ms, ..Block::default() };
         let [small_weight, large_weight, control_weight] = BLOCK_WEIGHTS;
         let mut submissions = self.small.take(small_weight);
-        let arrived_at_us = submissions.first().map(|queued| queued.arrived_at_us);
+        let arrived_at_us = submissions.iter().map(|queued| queued.arrived_at_us).min();
         submissions.extend(self.large.take(large_weight));
         let answers = (submissions.into_iter())
             .map(|queued| (queued.origin, self.place(queued.submission, height, &mut block)))
@@ -166,7 +162,10 @@ impl Batcher {
         self.keys.evict();
         block.commands = self.controls.take(control_weight);
         let delivery_weight = self.take_deliveries(&mut block);
-        block.is_sealed = self.seal_timer.record_block(now.monotonic_us, self.classify(&block));
+        let weight =
+            block.requests.iter().map(Request::get_weight).sum::<usize>() + delivery_weight;
+        block.is_sealed =
+            self.seal_timer.record_block(now.monotonic_us, self.classify(&block), weight);
         self.unexecuted.push_back(Unexecuted { height, delivery_weight, arrived_at_us });
         (block, answers)
     }

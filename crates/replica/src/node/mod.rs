@@ -27,6 +27,8 @@ use crate::{Actor, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Ports}
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
+/// Expiry scans everything that is pending, so it runs only this often.
+pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 /// Batching is self-clocked: a block is formed as soon as fewer than this many are uncommitted.
 const MAX_UNCOMMITTED_BLOCKS: u64 = 2;
 /// The most payload that may wait in the executor's queue.
@@ -92,7 +94,7 @@ pub struct Placement {
 pub enum SubmitError {
     /// No leader was known by the deadline.
     NoLeader,
-    /// The leader's queue is full.
+    /// The bank's share of the leader's queue is full.
     Overloaded,
     /// The leader cannot check all keys above `covered_height`.
     StaleLookup,
@@ -139,7 +141,9 @@ pub struct Node {
     dispatched_height: u64,
     /// The last height and the payload size of each dispatch that is not yet executed.
     unexecuted: VecDeque<(u64, u64)>,
+    unexecuted_bytes: u64,
     next_tick_us: u64,
+    next_expiry_us: u64,
 }
 
 impl Node {
@@ -153,7 +157,9 @@ impl Node {
             tickets: Tickets::new(seed >> 1),
             reads: Reads::default(),
             unexecuted: VecDeque::new(),
+            unexecuted_bytes: 0,
             next_tick_us: 0,
+            next_expiry_us: 0,
         }
     }
 
@@ -193,6 +199,9 @@ impl Node {
             // Missed ticks are skipped: a stalled process has not seen its queued messages yet.
             self.next_tick_us = (self.next_tick_us + TICK_US).max(now.monotonic_us + TICK_US / 2);
             self.consensus.tick();
+        }
+        if now.monotonic_us >= self.next_expiry_us {
+            self.next_expiry_us = now.monotonic_us + EXPIRY_INTERVAL_US;
             self.tickets.fail_expired(now.monotonic_us);
             self.reads.drop_expired(now.monotonic_us);
         }
@@ -269,9 +278,12 @@ impl Node {
     /// Passes committed blocks to the executor, followed by the queries that waited for them.
     fn dispatch_committed(&mut self, status: Status, ports: &impl Ports) -> io::Result<()> {
         let executed_height = self.context.history.get_height();
-        self.unexecuted.retain(|&(height, _)| height > executed_height);
-        let unexecuted_bytes = self.unexecuted.iter().map(|&(_, byte_count)| byte_count).sum();
-        let entries = match MAX_UNEXECUTED_BYTES.saturating_sub(unexecuted_bytes) {
+        while let Some((_, byte_count)) =
+            self.unexecuted.pop_front_if(|(height, _)| *height <= executed_height)
+        {
+            self.unexecuted_bytes -= byte_count;
+        }
+        let entries = match MAX_UNEXECUTED_BYTES.saturating_sub(self.unexecuted_bytes) {
             0 => Vec::new(),
             window => self.consensus.take_committed(window.min(MAX_UNEXECUTED_BYTES / 4))?,
         };
@@ -279,6 +291,7 @@ impl Node {
             self.dispatched_height = last.index;
             let byte_count = entries.iter().map(|entry| entry.payload.len() as u64 + 64).sum();
             self.unexecuted.push_back((last.index, byte_count));
+            self.unexecuted_bytes += byte_count;
         }
         let height = self.dispatched_height;
         let queries: Vec<_> =

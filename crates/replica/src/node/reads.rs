@@ -29,8 +29,11 @@ impl Reads {
     }
 
     pub fn handle_grant(&mut self, grant: ReadGrant) {
-        for read in self.reads.iter_mut().take_while(|read| read.id <= grant.read_id) {
-            read.granted_index.get_or_insert(grant.index);
+        let granted_count = self.reads.partition_point(|read| read.granted_index.is_some());
+        for read in
+            self.reads.range_mut(granted_count..).take_while(|read| read.id <= grant.read_id)
+        {
+            read.granted_index = Some(grant.index);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The submissions of this replica's own clients, from arrival until their block is committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_channel::oneshot;
 use zledger_types::Position;
@@ -27,6 +27,8 @@ struct Ticket {
 /// of a placement is committed, the block there is the one that the leader described.
 pub(super) struct Tickets {
     tickets: BTreeMap<u64, Ticket>,
+    /// The height and number of each placed ticket.
+    placed: BTreeSet<(u64, u64)>,
     next_number: u64,
     /// No ticket below this is unsent.
     first_unsent: u64,
@@ -35,7 +37,12 @@ pub(super) struct Tickets {
 impl Tickets {
     /// `first_number` must be random, so that no answer to an earlier process matches a ticket.
     pub fn new(first_number: u64) -> Self {
-        Self { tickets: BTreeMap::new(), next_number: first_number, first_unsent: first_number }
+        Self {
+            tickets: BTreeMap::new(),
+            placed: BTreeSet::new(),
+            next_number: first_number,
+            first_unsent: first_number,
+        }
     }
 
     pub fn insert(&mut self, submission: Submission, deadline_us: u64, reply: SubmitReply) {
@@ -63,7 +70,10 @@ impl Tickets {
             return;
         };
         match answer {
-            Ok(placement) => ticket.stage = Stage::Placed(placement),
+            Ok(placement) => {
+                self.placed.insert((placement.height, number));
+                ticket.stage = Stage::Placed(placement);
+            }
             Err(error) => {
                 _ = self.tickets.remove(&number).map(|ticket| ticket.reply.send(Err(error)))
             }
@@ -72,9 +82,9 @@ impl Tickets {
 
     /// Removes the tickets that are placed up to `height`, as queries that answer them.
     pub fn take_committed(&mut self, height: u64) -> impl Iterator<Item = Query> {
-        let is_committed = move |_: &u64, ticket: &mut Ticket| matches!(&ticket.stage, Stage::Placed(placement) if placement.height <= height);
-        self.tickets.extract_if(.., is_committed).map(|(_, ticket)| -> Query {
-            let Stage::Placed(placement) = ticket.stage else { unreachable!("filtered above") };
+        self.placed.extract_if(..=(height, u64::MAX), |_| true).map(|(_, number)| -> Query {
+            let ticket = self.tickets.remove(&number).expect("a placed ticket exists");
+            let Stage::Placed(placement) = ticket.stage else { unreachable!("it is placed") };
             Box::new(move |_| _ = ticket.reply.send(Ok(placement.positions)))
         })
     }
@@ -89,7 +99,10 @@ impl Tickets {
     }
 
     fn fail_where(&mut self, is_failed: impl Fn(&Ticket) -> bool) {
-        for (_, ticket) in self.tickets.extract_if(.., |_, ticket| is_failed(ticket)) {
+        for (number, ticket) in self.tickets.extract_if(.., |_, ticket| is_failed(ticket)) {
+            if let Stage::Placed(placement) = &ticket.stage {
+                self.placed.remove(&(placement.height, number));
+            }
             _ = ticket.reply.send(Err(match ticket.stage {
                 Stage::Unsent(_) => SubmitError::NoLeader,
                 _ => SubmitError::Unknown,

@@ -14,11 +14,11 @@ use std::sync::Arc;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
-use zledger_types::ServiceError;
+use zledger_types::{BankId, ServiceError};
 
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
-use crate::history::HistoryReader;
+use crate::history::{ExecutedBlock, HistoryReader};
 use crate::{CallInput, NodeInput, Ports};
 
 /// Work on up to this many items is too short to be worth leaving the caller's thread.
@@ -69,6 +69,46 @@ impl<P: Ports> Service<P> {
         result.map_err(report_storage_error)
     }
 
+    /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
+    /// stays on the caller's thread, and restarts after each old block that another thread loads.
+    async fn read_blocks<T>(
+        &self,
+        bank: BankId,
+        item_count: usize,
+        work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
+    ) -> Result<T, ServiceError> {
+        if item_count > MAX_INLINE_ITEM_COUNT {
+            return self.read_history(item_count, work);
+        }
+        let mut loaded_blocks = Vec::new();
+        loop {
+            let mut reader = HistoryReader::without_loading(&self.context.history, &loaded_blocks);
+            let height = match (work(&mut reader), reader.missing_height()) {
+                (Err(_), Some(height)) => height,
+                (result, _) => return result.map_err(report_storage_error),
+            };
+            loaded_blocks.push(self.load_block(bank, height).await?);
+        }
+    }
+
+    /// Loads a block with its event tree, in `bank`'s turn.
+    async fn load_block(
+        &self,
+        bank: BankId,
+        height: u64,
+    ) -> Result<Arc<ExecutedBlock>, ServiceError> {
+        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
+        let load = move || {
+            let block = context.history.read_block(height);
+            _ = sender.send(block.inspect(|block| _ = block.get_tree()));
+        };
+        self.ports.send(CallInput::Run(bank, Box::new(load)));
+        let block = receiver.await.map_err(|_| {
+            ServiceError::Overloaded("too many reads of old blocks are waiting".to_owned())
+        })?;
+        block.map_err(report_storage_error)
+    }
+
     /// Answers `call` at `to`, which may be this replica or any replica of its region.
     async fn call(
         &self,
@@ -77,7 +117,8 @@ impl<P: Ports> Service<P> {
         timeout_us: u64,
     ) -> Result<CallResult, ServiceError> {
         let is_own_replica = to.replica.is_none_or(|replica| replica == self.context.replica());
-        if to.region == self.context.region() && is_own_replica {
+        let is_slow = matches!(call, Call::ProveSteps { .. });
+        if to.region == self.context.region() && is_own_replica && !is_slow {
             return call.answer(&self.context).map_err(report_storage_error);
         }
         let (reply, receiver) = oneshot::channel();

@@ -2,18 +2,22 @@
 
 use std::io;
 
+use futures_channel::oneshot;
+use zledger_state::Ledger;
 use zledger_types::{
     Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
     TransferId, TransferRecord,
 };
 
 use super::Service;
-use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::{HistoryReader, Side};
+use crate::{ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
 const HOLDER_TIMEOUT_US: u64 = 500_000;
+/// A lookup of more accounts than this waits until the executor has no block to execute.
+const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
 impl<P: Ports> Service<P> {
     /// Reads accounts of this region, linearizably and all at one height.
@@ -21,10 +25,18 @@ impl<P: Ports> Service<P> {
         &self,
         ids: Vec<AccountId>,
     ) -> Result<Vec<Option<Account>>, ServiceError> {
-        self.read_state(self.get_deadline_us(), move |ledger| {
-            ids.into_iter().map(|id| ledger.get_account(id)).collect()
-        })
-        .await
+        let is_small = ids.len() <= MAX_SMALL_LOOKUP_SIZE;
+        let look_up =
+            move |ledger: &Ledger| ids.into_iter().map(|id| ledger.get_account(id)).collect();
+        if is_small {
+            return self.read_state(self.get_deadline_us(), look_up).await;
+        }
+        // Any later state is as good, because the executor has only committed blocks.
+        self.wait_until_current().await?;
+        let (sender, receiver) = oneshot::channel();
+        let query = Box::new(move |ledger: &Ledger| _ = sender.send(look_up(ledger)));
+        self.ports.send(ExecutorInput::LargeQuery(query));
+        receiver.await.map_err(|_| self.describe_unavailability())
     }
 
     /// Reads an account of another region at the region's readable checkpoint. That number is
@@ -65,17 +77,19 @@ impl<P: Ports> Service<P> {
     ) -> Result<Vec<Option<TransferRecord>>, ServiceError> {
         self.wait_until_current().await?;
         let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
-        self.read_history(keys.len(), |reader| find_transfers(&keys, reader))
+        self.read_blocks(bank, keys.len(), |reader| find_transfers(&keys, reader)).await
     }
 
-    /// Creates the receipt of a position that [`Self::read_transfers`] returned.
-    pub fn create_receipt(
+    /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
+    pub async fn create_receipt(
         &self,
+        bank: BankId,
         Position { height, index }: Position,
     ) -> Result<Receipt, ServiceError> {
-        self.read_history(1, |reader| {
+        self.read_blocks(bank, 1, |reader| {
             Ok(reader.read_block(height)?.create_receipt(index..index + 1, &self.context.signer))
         })
+        .await
     }
 }
 

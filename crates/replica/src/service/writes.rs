@@ -3,7 +3,9 @@
 use std::io;
 
 use futures_channel::oneshot;
-use zledger_types::{Acknowledgement, Position, ReceiptMode, Request, RequestResult, ServiceError};
+use zledger_types::{
+    Acknowledgement, BankId, Position, ReceiptMode, Request, RequestResult, ServiceError,
+};
 
 use super::Service;
 use crate::history::{HistoryReader, Side};
@@ -18,11 +20,15 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
         let mut may_be_recorded = false;
-        let result = self.record(&requests, &mut may_be_recorded).await.and_then(|positions| {
-            self.read_history(requests.len(), |reader| {
+        let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let result = async {
+            let positions = self.record(bank, &requests, &mut may_be_recorded).await?;
+            self.read_blocks(bank, requests.len(), |reader| {
                 self.acknowledge(&requests, &positions, mode, reader)
             })
-        });
+            .await
+        }
+        .await;
         result.map_err(|error| match error {
             ServiceError::Unavailable(cause) | ServiceError::Overloaded(cause)
                 if may_be_recorded =>
@@ -36,13 +42,14 @@ impl<P: Ports> Service<P> {
     /// Returns, for each request, the executed position of the first request with its key.
     async fn record(
         &self,
+        bank: BankId,
         requests: &[Request],
         may_be_recorded: &mut bool,
     ) -> Result<Vec<Position>, ServiceError> {
         let deadline_us = self.get_deadline_us();
         loop {
             let (known, submission) =
-                self.read_history(requests.len(), |reader| look_up(requests, reader))?;
+                self.read_blocks(bank, requests.len(), |reader| look_up(requests, reader)).await?;
             self.check_outbox_limit(&submission.requests)?;
             let result = if submission.requests.is_empty() {
                 // The status of a resent transfer must be current, like any other read.
@@ -63,7 +70,9 @@ impl<P: Ports> Service<P> {
                         .collect());
                 }
                 Err(SubmitError::Overloaded) => {
-                    return Err(ServiceError::Overloaded("the leader's queue is full".to_owned()));
+                    return Err(ServiceError::Overloaded(
+                        "this sender's share of the leader's queue is full".to_owned(),
+                    ));
                 }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {

@@ -44,6 +44,8 @@ const PAGE_SIZE: usize = 4096;
 const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
+/// [`Index::is_full`] holds from this many pending flushes.
+const FULL_FLUSH_COUNT: usize = 16;
 
 /// Tuning parameters of an [`Index`]. They may change between runs.
 #[derive(Clone, Copy, Debug)]
@@ -207,6 +209,11 @@ impl Index {
     /// pacing the maintainer or slows its inserts.
     pub fn is_backlogged(&self) -> bool {
         self.shared.ingest.lock().pending_flushes.len() >= BACKLOG_FLUSH_COUNT
+    }
+
+    /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.
+    pub fn is_full(&self) -> bool {
+        self.shared.ingest.lock().pending_flushes.len() >= FULL_FLUSH_COUNT
     }
 
     /// Returns the handle for the index's background work.

@@ -176,7 +176,11 @@ impl Backend for MemoryBackend {
         Ok(ids.into_iter().map(|id| state.find_transfer(bank, id)).collect())
     }
 
-    async fn create_receipt(&self, position: Position) -> Result<Receipt, ServiceError> {
+    async fn create_receipt(
+        &self,
+        _bank: BankId,
+        position: Position,
+    ) -> Result<Receipt, ServiceError> {
         Ok(self.sign_receipt(&self.lock_state(), position))
     }
 
@@ -188,7 +192,7 @@ impl Backend for MemoryBackend {
     ) -> Result<PublishedProof, ServiceError> {
         let record = self.lock_state().find_transfer(bank, id);
         let record = record.ok_or(ServiceError::NotFound("no such transfer".into()))?;
-        let Receipt { header, mut events, .. } = self.create_receipt(record.position).await?;
+        let Receipt { header, mut events, .. } = self.create_receipt(bank, record.position).await?;
         let PublishedCheckpoint { checkpoint, root, .. } = self.read_checkpoint(checkpoint).await?;
         let (event_path, header_path) = (Vec::new(), Vec::new());
         let step =
