@@ -76,6 +76,10 @@ impl Clients {
         self.pending.push(PendingRequest { job, invocation: at, reply: Box::pin(reply) });
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// Returns whether a future was woken since the previous call.
     pub fn take_wake_flag(&self) -> bool {
         self.wake_flag.0.swap(false, Ordering::Relaxed)

@@ -1,13 +1,14 @@
 //! The course of a run: faults under load, then recovery, then a final audit.
 
 use zledger_storage::Fault;
-use zledger_types::{LinkMode, ReceiptMode, ReplicaStatus, Request, Transfer};
+use zledger_types::{LinkMode, ReceiptMode, ReplicaStatus, Request};
 
 use crate::check::{Verdict, fail};
 use crate::client::Operation;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
 use crate::machine::Address;
+use crate::process::Process;
 use crate::scenario::{HOUR_US, MILLISECOND_US, SECOND_US};
 use crate::wan::WanEvent;
 use crate::workload::list_account_ids;
@@ -23,17 +24,19 @@ impl World {
         self.run_safety_phase()?;
         self.stop_faults();
         self.wait_until("every replica is ready", |world| {
-            world
-                .list_statuses()
-                .iter()
-                .all(|it| it.as_ref().is_some_and(|it| it.waiting_for.is_none()))
+            world.is_true_everywhere(|status| status.waiting_for.is_none())
         })?;
         self.write_on_every_replica();
         self.wait_until("every replica accepts a write", |it| it.workload.required_count == 0)?;
         self.wait_until("every hold is resolved", |world| world.checker.count_open_holds() == 0)?;
         self.wait_until("every replica has a checkpoint of everything", Self::is_checkpointed)?;
         self.start_audit();
-        self.wait_until("the final reads and proofs succeed", |it| it.workload.required_count == 0)
+        self.wait_until("the final reads and proofs succeed", |it| {
+            it.workload.required_count == 0
+        })?;
+        self.wait_until("every request has a reply", |world| {
+            world.list_processes().all(|process| process.clients.is_idle())
+        })
     }
 
     fn run_safety_phase(&mut self) -> Verdict {
@@ -83,7 +86,7 @@ impl World {
 
     fn is_checkpointed(&self) -> bool {
         let Some(number) = self.checker.find_covering_checkpoint() else { return false };
-        self.list_statuses().iter().flatten().all(|status| {
+        self.is_true_everywhere(|status| {
             status.checkpoint >= number
                 && (status.links.is_empty() || status.readable_checkpoint >= number)
         })
@@ -103,26 +106,29 @@ impl World {
         let mut transfers = self.workload.transfers.clone();
         transfers.retain(|transfer| self.checker.is_recorded(transfer.get_key()));
         self.random.shuffle_items(&mut transfers);
-        for transfer @ Transfer { debit_account, .. } in
-            transfers.iter().take(AUDITED_TRANSFER_COUNT)
-        {
-            let key = transfer.get_key();
-            self.require_operation(debit_account.region(), None, Operation::ReadTransfer(key));
-            self.require_operation(debit_account.region(), None, Operation::Prove(key));
+        for transfer in transfers.iter().take(AUDITED_TRANSFER_COUNT) {
+            let (region, key) = (transfer.debit_account.region(), transfer.get_key());
+            self.require_operation(region, None, Operation::ReadTransfer(key));
+            self.require_operation(region, None, Operation::Prove(key));
         }
     }
 
-    fn list_statuses(&self) -> Vec<Option<ReplicaStatus>> {
-        let processes = self.machines.0.iter().flatten().map(|machine| machine.process.as_ref());
-        processes.map(|process| Some(process?.replica.service.get_status())).collect()
+    fn list_processes(&self) -> impl Iterator<Item = &Process> {
+        self.machines.0.iter().flatten().filter_map(|machine| machine.process.as_ref())
+    }
+
+    /// Returns whether every replica runs, and has a status that satisfies `is_met`.
+    fn is_true_everywhere(&self, is_met: impl Fn(&ReplicaStatus) -> bool) -> bool {
+        self.machines.0.iter().flatten().all(|machine| {
+            machine.process.as_ref().is_some_and(|it| is_met(&it.replica.service.get_status()))
+        })
     }
 
     fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
         let deadline_us = self.now_us + LIVENESS_TIMEOUT_US;
         while !is_met(self) {
             if self.now_us >= deadline_us {
-                let statuses = self.list_statuses();
-                let lines: String = statuses.iter().flatten().map(describe_status).collect();
+                let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }
             self.run_until(self.now_us + POLL_INTERVAL_US)?;
@@ -132,7 +138,8 @@ impl World {
     }
 }
 
-fn describe_status(status: &ReplicaStatus) -> String {
+fn describe_process(process: &Process) -> String {
+    let status = &process.replica.service.get_status();
     let ReplicaStatus { region, replica, leader, term, height, checkpoint, .. } = status;
     let links = status.links.iter().map(|it| (it.state.mode, it.sent_count - it.resolved_count));
     format!(
