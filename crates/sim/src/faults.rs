@@ -4,9 +4,9 @@
 //! within which a region is safe and recovers without an operator: see [`World::is_tolerable`].
 
 use zledger_consensus::{QuorumRule, Tally, Trust};
-use zledger_replica::DiskOrigin;
+use zledger_replica::{DiskOrigin, Effect, GatewayInput, MirrorInput, NodeInput, WanCommand};
 use zledger_storage::Fault;
-use zledger_types::RegionId;
+use zledger_types::{Command, Control, RegionId};
 
 use crate::PlantedBug;
 use crate::coverage::Counter;
@@ -61,6 +61,8 @@ impl FaultKind {
 pub(crate) enum FaultStep {
     /// Injects a random fault, and schedules the next.
     Generate,
+    /// Injects a random fault that centers on the replica.
+    Inject(Address),
     /// Cuts the power, unless the disk has already reached its [`Fault::FailAfter`].
     CutPower(Address),
     ClearDiskError(Address),
@@ -80,10 +82,11 @@ impl World {
                 let is_delayed =
                     self.scenario.add_timer_slack(&mut self.random, self.now_us) > self.now_us;
                 if !is_delayed || self.random.draw_bool(0.05) {
-                    let kind = self.random.choose_weighted(&self.scenario.fault_weights);
-                    self.inject_fault(kind);
+                    let address = self.draw_target();
+                    self.inject_fault(address);
                 }
             }
+            FaultStep::Inject(address) => self.inject_fault(address),
             FaultStep::CutPower(address) if self.is_losing_power(address) => {
                 self.cut_power(address);
                 self.schedule_restart(address);
@@ -100,11 +103,48 @@ impl World {
         }
     }
 
-    fn inject_fault(&mut self, kind: FaultKind) {
-        let address = self.draw_target();
+    /// May inject a fault at `address` just after `effect`. Random times rarely hit these windows.
+    pub fn trigger_fault(&mut self, address: Address, effect: &Effect) {
+        let weight = match effect {
+            Effect::Gateway(GatewayInput::Leadership(Some(_)))
+            | Effect::Wan(WanCommand::Activate(_))
+            | Effect::Mirror(MirrorInput::Scan(_)) => 10.0,
+            Effect::Node(NodeInput::Propose(_, Command::Control(Control::RecordHeads { .. }))) => {
+                0.0
+            }
+            Effect::Node(NodeInput::Propose(..)) | Effect::Snapshot(_) => 1.0,
+            _ => 0.0,
+        };
+        if self.is_safety_phase()
+            && self.random.draw_bool(weight * self.scenario.trigger_probability)
+        {
+            self.coverage.count(Counter::TriggeredFault);
+            let time_us = self.now_us + self.random.draw_logarithmic(16..=64 * MILLISECOND_US);
+            self.schedule_event(time_us, Event::Fault(FaultStep::Inject(address)));
+        }
+    }
+
+    /// Cuts, pauses and stalls end by themselves at this time. Clocks stay wrong in half the runs.
+    pub fn stop_faults(&mut self) {
+        tracing::info!("the faults stop");
+        let are_clocks_corrected = self.random.draw_bool(0.5);
+        for address in self.list_addresses() {
+            if self.is_losing_power(address) {
+                self.cut_power(address);
+            }
+            self.machines[address].set_disk_fault(None);
+            if are_clocks_corrected {
+                self.machines[address].clock_offset_ms = 0;
+            }
+        }
+    }
+
+    fn inject_fault(&mut self, address: Address) {
+        let kind = self.random.choose_weighted(&self.scenario.fault_weights);
         let region = address.region;
         self.update_trust(region);
-        let duration_us = self.random.draw_logarithmic(64 * MILLISECOND_US..=8 * SECOND_US);
+        let duration_us =
+            self.random.draw_logarithmic(64 * MILLISECOND_US..=self.scenario.max_fault_us);
         let until_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
         tracing::info!(?kind, %address, duration_us, "injecting a fault");
         match kind {
@@ -187,7 +227,7 @@ impl World {
     }
 
     /// Promotes the replicas of `region` that have rejoined.
-    fn update_trust(&mut self, region: RegionId) {
+    pub fn update_trust(&mut self, region: RegionId) {
         for address in self.list_replicas(region) {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
@@ -200,12 +240,16 @@ impl World {
 
     /// Returns whether the region, with `targets` lowered to `trust`, is still a quorum, and has at
     /// most as many damaged disks as it could survive if none of them were detected.
-    fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
+    pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
         let get_trust = |address| {
             let limit = if targets.contains(&address) { trust } else { Trust::Proven };
             self.machines[address].trust.min(limit)
         };
-        let tally: Tally = self.list_replicas(targets[0].region).map(get_trust).collect();
+        let tally: Tally = self
+            .list_replicas(targets[0].region)
+            .filter(|&it| !self.machines[it].is_retired)
+            .map(get_trust)
+            .collect();
         let tolerated_rollbacks = self.scenario.settings.tolerated_rollbacks;
         tally.behind_count <= tolerated_rollbacks
             && QuorumRule::new(self.scenario.replica_count, tolerated_rollbacks).is_quorum(tally)
@@ -339,7 +383,7 @@ impl World {
         }
     }
 
-    fn cut_link(&mut self, from: RegionId, to: RegionId, is_one_way: bool, until_us: u64) {
+    pub fn cut_link(&mut self, from: RegionId, to: RegionId, is_one_way: bool, until_us: u64) {
         self.coverage
             .count_if(from != to, if is_one_way { Counter::WanOneWayCut } else { Counter::WanCut });
         for (from, to) in [(from, to), (to, from)].into_iter().take(if is_one_way { 1 } else { 2 })
@@ -349,7 +393,7 @@ impl World {
         }
     }
 
-    fn isolate_region(&mut self, region: RegionId, until_us: u64) {
+    pub fn isolate_region(&mut self, region: RegionId, until_us: u64) {
         self.genesis.region_ids().for_each(|peer| self.cut_link(region, peer, false, until_us));
     }
 

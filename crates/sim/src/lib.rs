@@ -16,6 +16,7 @@ mod faults;
 mod lan;
 mod logs;
 mod machine;
+mod permanent_faults;
 mod phases;
 mod planted;
 mod process;

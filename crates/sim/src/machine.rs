@@ -43,6 +43,8 @@ pub(crate) struct Machine {
     pub backup: Option<Backup>,
     /// The true state of the disk, which the replica itself may not know.
     pub trust: Trust,
+    /// Whether the machine stays down until the permanent faults end.
+    pub is_retired: bool,
     pub clock_offset_ms: i64,
     pub ports: VirtualPorts,
     pub process: Option<Process>,
@@ -56,6 +58,7 @@ impl Machine {
             disk_fault: None,
             backup: None,
             trust: Trust::Unverified,
+            is_retired: false,
             clock_offset_ms: 0,
             ports: VirtualPorts::default(),
             process: None,
@@ -108,7 +111,7 @@ impl World {
     /// Starts the replica at `address`, unless it is running.
     pub fn start_process(&mut self, address: Address) -> Verdict {
         let machine = &mut self.machines[address];
-        if machine.process.is_some() {
+        if machine.process.is_some() || machine.is_retired {
             return Ok(());
         }
         let config = ReplicaConfig {

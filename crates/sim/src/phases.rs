@@ -1,7 +1,9 @@
-//! The course of a run: faults under load, then recovery, then a final audit.
+//! The course of a run: faults under load, then recovery, which ends with an audit.
+//!
+//! Repairing everything at once would hide a system that needs every replica and link. So half of
+//! the runs must first recover with some [permanent faults](World::begin_permanent_faults).
 
-use zledger_storage::Fault;
-use zledger_types::{LinkMode, ReceiptMode, ReplicaStatus, Request};
+use zledger_types::{LinkMode, ReceiptMode, RegionId, ReplicaStatus, Request};
 
 use crate::check::{Verdict, fail};
 use crate::client::Operation;
@@ -22,21 +24,12 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
         self.run_safety_phase()?;
-        self.stop_faults();
-        self.wait_until("every replica is ready", |world| {
-            world.is_true_everywhere(|status| status.waiting_for.is_none())
-        })?;
-        self.write_on_every_replica();
-        self.wait_until("every replica accepts a write", |it| it.workload.required_count == 0)?;
-        self.wait_until("every hold is resolved", |world| world.checker.count_open_holds() == 0)?;
-        self.wait_until("every replica has a checkpoint of everything", Self::is_checkpointed)?;
-        self.start_audit();
-        self.wait_until("the final reads and proofs succeed", |it| {
-            it.workload.required_count == 0
-        })?;
-        self.wait_until("every request has a reply", |world| {
-            world.list_processes().all(|process| process.clients.is_idle())
-        })
+        if self.random.draw_bool(0.5) {
+            self.begin_permanent_faults();
+            self.run_recovery()?;
+            self.end_permanent_faults();
+        }
+        self.run_recovery()
     }
 
     fn run_safety_phase(&mut self) -> Verdict {
@@ -47,60 +40,67 @@ impl World {
         self.genesis.region_ids().for_each(|region| self.start_setup(region));
         self.schedule_event(0, Event::Wan(WanEvent::Tick));
         self.schedule_event(SECOND_US / 2, Event::Operation);
-        let first_fault_us = self.random.draw_uniform(0..=4 * SECOND_US);
+        let first_fault_us = self.random.draw_uniform(0..=3 * SECOND_US);
         self.schedule_event(first_fault_us, Event::Fault(FaultStep::Generate));
         if let Some(outage_us) = self.scenario.outage_us.clone() {
             self.schedule_event(outage_us.start, Event::Fault(FaultStep::BeginOutage));
             self.run_until(outage_us.end)?;
             let hours = (outage_us.end - outage_us.start) / HOUR_US;
-            let has_backlog = self.checker.count_open_holds() > 0;
+            let has_backlog = self.checker.count_open_holds(|_, _| true) > 0;
             self.coverage.count_if(has_backlog && hours == 4, Counter::Outage4Hours);
             self.coverage.count_if(has_backlog && hours == 24, Counter::Outage24Hours);
         }
-        self.run_until(self.scenario.safety_end_us)
+        self.run_until(self.scenario.safety_end_us)?;
+        self.stop_faults();
+        Ok(())
     }
 
-    /// Cuts, pauses and stalls end by themselves at this time. Clocks stay wrong in half the runs.
-    fn stop_faults(&mut self) {
-        tracing::info!("the faults stop");
-        let are_clocks_corrected = self.random.draw_bool(0.5);
-        for address in self.list_addresses() {
-            if matches!(self.machines[address].disk_fault, Some(Fault::FailAfter(_))) {
-                self.cut_power(address);
+    /// Requires all the progress that the permanent faults allow.
+    fn run_recovery(&mut self) -> Verdict {
+        let addresses = self.list_live_addresses();
+        addresses
+            .iter()
+            .for_each(|&address| self.schedule_event(self.now_us, Event::Start(address)));
+        self.wait_until("every replica is ready", |world| {
+            world.is_true_on(&addresses, |status| status.waiting_for.is_none())
+        })?;
+        for &Address { region, replica } in &addresses {
+            let mut transfer = self.draw_transfer(region);
+            // The outbox of a dead link may be full.
+            if !self.is_link_up(region, transfer.credit_account.region()) {
+                transfer.credit_account = self.draw_account(region);
             }
-            self.machines[address].set_disk_fault(None);
-            if are_clocks_corrected {
-                self.machines[address].clock_offset_ms = 0;
-            }
-            self.schedule_event(self.now_us, Event::Start(address));
-        }
-    }
-
-    fn write_on_every_replica(&mut self) {
-        for Address { region, replica } in self.list_addresses() {
-            let requests = vec![Request::Transfer(self.draw_transfer(region))];
+            let requests = vec![Request::Transfer(transfer)];
             let operation = Operation::Submit(requests, ReceiptMode::Individual);
             self.require_operation(region, Some(replica), operation);
         }
-    }
-
-    fn is_checkpointed(&self) -> bool {
-        let Some(number) = self.checker.find_covering_checkpoint() else { return false };
-        self.is_true_everywhere(|status| {
-            status.checkpoint >= number
-                && (status.links.is_empty() || status.readable_checkpoint >= number)
-        })
+        self.wait_for_replies("every replica accepts a write")?;
+        self.wait_until("every hold on a working link is resolved", |world| {
+            world.checker.count_open_holds(|from, to| world.is_link_up(from, to)) == 0
+        })?;
+        let regions = self.list_connected_regions();
+        let members: Vec<_> =
+            addresses.iter().copied().filter(|it| regions.contains(&it.region)).collect();
+        self.wait_until("every replica has a checkpoint of everything", |world| {
+            let number = world.checker.find_covering_checkpoint(&regions).unwrap_or(u64::MAX);
+            world.is_true_on(&members, |status| status.checkpoint >= number)
+        })?;
+        if regions.len() == self.scenario.region_count.into() {
+            self.start_audit(&regions, &addresses);
+        }
+        self.wait_for_replies("the final reads and proofs succeed")
     }
 
     /// Reads local and remote accounts on every replica, and reads and proves some transfers.
-    fn start_audit(&mut self) {
-        let number = self.checker.find_covering_checkpoint().unwrap_or_default();
-        for Address { region, replica } in self.list_addresses() {
+    fn start_audit(&mut self, regions: &[RegionId], addresses: &[Address]) {
+        let number = self.checker.find_covering_checkpoint(regions).unwrap_or_default();
+        for &Address { region, replica } in addresses {
             let operation = Operation::ReadAccounts(list_account_ids(region).collect());
             self.require_operation(region, Some(replica), operation);
             let peer = self.draw_other_region(region);
-            for id in list_account_ids(peer).filter(|_| peer != region) {
-                self.require_operation(region, Some(replica), Operation::ReadRemote(id, number));
+            if peer != region && self.has_mirror_majority(region) {
+                let operation = Operation::ReadRemote(self.draw_account(peer), number);
+                self.require_operation(region, Some(replica), operation);
             }
         }
         let mut transfers = self.workload.transfers.clone();
@@ -117,23 +117,32 @@ impl World {
         self.machines.0.iter().flatten().filter_map(|machine| machine.process.as_ref())
     }
 
-    /// Returns whether every replica runs, and has a status that satisfies `is_met`.
-    fn is_true_everywhere(&self, is_met: impl Fn(&ReplicaStatus) -> bool) -> bool {
-        self.machines.0.iter().flatten().all(|machine| {
-            machine.process.as_ref().is_some_and(|it| is_met(&it.replica.service.get_status()))
+    /// Returns whether each replica at `addresses` runs, with a status that satisfies `is_met`.
+    fn is_true_on(&self, addresses: &[Address], is_met: impl Fn(&ReplicaStatus) -> bool) -> bool {
+        addresses.iter().all(|&address| {
+            let process = self.machines[address].process.as_ref();
+            process.is_some_and(|process| is_met(&process.replica.service.get_status()))
+        })
+    }
+
+    /// Waits until the required operations have succeeded, and all others have some reply.
+    fn wait_for_replies(&mut self, condition: &str) -> Verdict {
+        self.wait_until(condition, |world| {
+            world.workload.required_count == 0
+                && world.list_processes().all(|process| process.clients.is_idle())
         })
     }
 
     fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
-        let deadline_us = self.now_us + LIVENESS_TIMEOUT_US;
+        let start_us = self.now_us;
         while !is_met(self) {
-            if self.now_us >= deadline_us {
+            if self.now_us >= start_us + LIVENESS_TIMEOUT_US {
                 let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }
             self.run_until(self.now_us + POLL_INTERVAL_US)?;
         }
-        tracing::info!(condition, "a liveness condition holds");
+        tracing::info!(condition, waited_us = self.now_us - start_us, "a condition holds");
         Ok(())
     }
 }

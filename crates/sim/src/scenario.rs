@@ -65,6 +65,9 @@ pub(crate) struct Scenario {
     pub operation_interval_us: u64,
     pub cross_region_probability: f64,
     pub fault_interval_us: u64,
+    pub max_fault_us: u64,
+    /// The probability of a fault just after a step of a protocol.
+    pub trigger_probability: f64,
     /// About half of the kinds have weight 0, so that the others occur close together.
     pub fault_weights: Vec<(FaultKind, u64)>,
     /// The longest usual delay before an actor runs.
@@ -84,7 +87,9 @@ impl Scenario {
         let (region_count, replica_count) = options.size.unwrap_or(random.choose_weighted(SIZES));
         let outage_hours = random.choose_weighted(&[(0, 96), (4, 2), (24, 2)]);
         let outage_length_us = options.outage_hours.unwrap_or(outage_hours) * HOUR_US;
-        let active_us = random.draw_uniform(8 * SECOND_US..=20 * SECOND_US);
+        // A longer run with fewer events per second reaches the timeouts of 20 and 30 s.
+        let scale = random.choose_weighted(&[(1, 95), (6, 5)]);
+        let active_us = scale * random.draw_uniform(6 * SECOND_US..=16 * SECOND_US);
         let outage_us = active_us / 2..active_us / 2 + outage_length_us;
         let mut fault_weights: Vec<_> = (FaultKind::WEIGHTS.iter())
             .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
@@ -98,9 +103,11 @@ impl Scenario {
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
             timer_slack_us: if options.has_exact_timers { 0 } else { slack_us },
-            operation_interval_us: random.draw_logarithmic(16_000..=128_000),
+            operation_interval_us: scale * random.draw_logarithmic(16_000..=128_000),
             cross_region_probability: random.choose_item(&[0.15, 0.5, 0.9]),
-            fault_interval_us: random.draw_logarithmic(200_000..=2_000_000),
+            max_fault_us: scale * 8 * SECOND_US,
+            trigger_probability: random.choose_item(&[0.0, 0.01, 0.04]) / scale as f64,
+            fault_interval_us: scale * random.draw_logarithmic(200_000..=2_000_000),
             fault_weights,
             actor_delay_us: random.draw_logarithmic(10..=2000),
             sync_delay_us: random.draw_logarithmic(100..=30_000),

@@ -76,6 +76,13 @@ impl Wan {
         &mut self.paths[from.index()][to.index()]
     }
 
+    pub fn repair_paths(&mut self) {
+        self.paths
+            .iter_mut()
+            .flatten()
+            .for_each(|path| (path.cut_until_us, path.hover_until_us) = (0, 0));
+    }
+
     fn find_end(&self, address: Address, peer: RegionId) -> Option<EndId> {
         let mut ends = self.ends.iter();
         ends.find(|(_, end)| end.address == address && end.peer == peer).map(|(&id, _)| id)
@@ -117,6 +124,13 @@ impl World {
     /// Ends the sessions of `address`, as a queue overflow does.
     pub fn reset_sessions(&mut self, address: Address) {
         self.wan.list_ends(address).into_iter().for_each(|id| self.close_end(id, true));
+    }
+
+    pub fn is_link_up(&self, first: RegionId, second: RegionId) -> bool {
+        let is_up = |from: RegionId, to: RegionId| {
+            self.wan.paths[from.index()][to.index()].cut_until_us <= self.now_us
+        };
+        first == second || is_up(first, second) && is_up(second, first)
     }
 
     pub fn handle_wan_event(&mut self, event: WanEvent) {

@@ -228,7 +228,7 @@ impl World {
     }
 
     /// Low numbers are the hot accounts.
-    fn draw_account(&mut self, region: RegionId) -> AccountId {
+    pub fn draw_account(&mut self, region: RegionId) -> AccountId {
         create_account_id(region, self.random.draw_logarithmic(1..=ACCOUNT_COUNT) - 1)
     }
 }

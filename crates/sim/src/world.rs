@@ -256,6 +256,7 @@ impl World {
         self.record_trace((address, thread, effects.len()));
         for effect in effects {
             self.observe_effect(address, &effect)?;
+            self.trigger_fault(address, &effect);
             let effect = self.intercept_effect(address, effect);
             self.route_effect(address, effect);
         }
@@ -292,8 +293,10 @@ impl World {
             Effect::Mirror(MirrorInput::Scan(_)) => coverage.count(Counter::MirrorScan),
             Effect::Gateway(GatewayInput::Leadership(Some(leadership))) if leadership.term > 1 => {
                 coverage.count(Counter::LeaderChange);
-                coverage
-                    .count_if(checker.count_open_holds() > 0, Counter::LeaderChangeWithOpenHolds);
+                coverage.count_if(
+                    checker.count_open_holds(|source, _| source == region) > 0,
+                    Counter::LeaderChangeWithOpenHolds,
+                );
             }
             Effect::Node(NodeInput::Propose(
                 _,

@@ -61,9 +61,13 @@ impl Channel {
 }
 
 impl Checker {
-    /// Returns the number of holds that are neither released nor refunded.
-    pub fn count_open_holds(&self) -> u64 {
-        let channels = self.channels.iter().flatten();
+    /// Counts the holds that are neither released nor refunded, between the selected regions.
+    pub fn count_open_holds(&self, is_selected: impl Fn(RegionId, RegionId) -> bool) -> u64 {
+        let regions = || self.genesis.region_ids();
+        let channels = regions()
+            .flat_map(|from| regions().map(move |to| (from, to)))
+            .filter(|&(from, to)| is_selected(from, to))
+            .map(|(from, to)| &self.channels[from.index()][to.index()]);
         channels.map(|channel| channel.holds.len() as u64 - channel.count_resolved(u64::MAX)).sum()
     }
 

@@ -13,11 +13,12 @@ use super::{Checker, Invocation, Verdict, fail, require};
 use crate::coverage::Counter;
 
 impl Checker {
-    /// Returns the first checkpoint that covers every request and delivery so far.
-    pub fn find_covering_checkpoint(&self) -> Option<u64> {
+    /// Returns the first checkpoint that covers every request and delivery of `regions` so far.
+    pub fn find_covering_checkpoint(&self, regions: &[RegionId]) -> Option<u64> {
         let is_covering = |checkpoint: &&Checkpoint| {
-            let mut chains = self.genesis.region_ids().zip(&self.chains);
-            chains.all(|(region, chain)| checkpoint.cut.get_height(region) >= chain.active_height)
+            regions.iter().all(|&region| {
+                checkpoint.cut.get_height(region) >= self.chains[region.index()].active_height
+            })
         };
         let checkpoints = self.checkpoints.iter().map(|(checkpoint, _)| checkpoint);
         checkpoints.rev().take_while(is_covering).last().map(|checkpoint| checkpoint.number)
