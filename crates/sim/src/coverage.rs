@@ -31,6 +31,7 @@ define_counters! {
     DiskWipe: "A replica restarted with an empty disk.",
     Pause: "A process was paused.",
     ActorStall: "One actor was stalled while the others ran.",
+    InputShed: "An input was dropped, as at a full queue.",
     ClockJump: "A machine's Unix time jumped.",
     LanPartition: "A region was partitioned.",
     LanLoss: "A message between replicas was lost.",

@@ -4,7 +4,9 @@
 //! within which a region is safe and recovers without an operator: see [`World::is_tolerable`].
 
 use zledger_consensus::{QuorumRule, Tally, Trust};
-use zledger_replica::{DiskOrigin, Effect, GatewayInput, MirrorInput, NodeInput, WanCommand};
+use zledger_replica::{
+    DiskOrigin, Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand,
+};
 use zledger_storage::Fault;
 use zledger_types::{Command, Control, RegionId};
 
@@ -27,6 +29,7 @@ pub(crate) enum FaultKind {
     Wipe,
     Pause,
     Stall,
+    Shedding,
     ClockJump,
     Partition,
     ConnectionReset,
@@ -36,7 +39,7 @@ pub(crate) enum FaultKind {
 }
 
 impl FaultKind {
-    pub const WEIGHTS: [(Self, u64); 16] = [
+    pub const WEIGHTS: &[(Self, u64)] = &[
         (Self::Kill, 4),
         (Self::KillSeveral, 1),
         (Self::PowerLoss, 4),
@@ -47,6 +50,7 @@ impl FaultKind {
         (Self::Wipe, 2),
         (Self::Pause, 3),
         (Self::Stall, 4),
+        (Self::Shedding, 3),
         (Self::ClockJump, 2),
         (Self::Partition, 4),
         (Self::ConnectionReset, 2),
@@ -167,6 +171,12 @@ impl World {
             FaultKind::RollbackElection => self.prepare_rollback_election(region),
             FaultKind::Wipe => self.wipe_disk(address),
             FaultKind::Pause | FaultKind::Stall => self.suspend_process(kind, address, until_us),
+            FaultKind::Shedding => {
+                let class = self.random.choose_item(&SheddingClass::ALL);
+                if let Some(process) = &mut self.machines[address].process {
+                    process.shedding_until_us[class as usize] = until_us;
+                }
+            }
             FaultKind::ClockJump => {
                 self.coverage.count(Counter::ClockJump);
                 let offset_ms = self.random.draw_logarithmic(64..=48 * HOUR_US / 1000) as i64;

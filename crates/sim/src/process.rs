@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 
-use zledger_replica::{Actor, Effect, Ports, Replica, ReplicaConfig};
+use zledger_replica::{Actor, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
 use zledger_types::Now;
 
 use crate::client::Clients;
@@ -86,6 +86,8 @@ pub(crate) struct Process {
     /// The origin of the process's monotonic clock.
     pub started_at_us: u64,
     pub paused_until_us: u64,
+    /// Until when the queue of each [`SheddingClass`] counts as full.
+    pub shedding_until_us: [u64; SheddingClass::ALL.len()],
     /// The last index that was passed to the log.
     pub written_index: u64,
 }
@@ -98,6 +100,7 @@ impl Process {
             threads: Default::default(),
             started_at_us: now_us,
             paused_until_us: 0,
+            shedding_until_us: [0; _],
             written_index: 0,
         })
     }

@@ -15,6 +15,8 @@ use crate::world::{Event, START_UNIX_MS, World};
 /// The accounts below this number are funded at the start. The next four are opened at random.
 const FUNDED_ACCOUNT_COUNT: u64 = 8;
 const ACCOUNT_COUNT: u64 = FUNDED_ACCOUNT_COUNT + 4;
+/// A lookup of this many accounts takes the executor's path for large queries.
+const LARGE_LOOKUP_SIZE: u64 = 80;
 const OPENING_BALANCE: u64 = 10_000;
 
 /// What the clients remember.
@@ -171,7 +173,14 @@ impl World {
     fn draw_new_operation(&mut self, region: RegionId) -> Operation {
         let remote_region = self.draw_other_region(region);
         let requests = match self.random.draw_index(1000) {
-            0..200 => return Operation::ReadAccounts(list_account_ids(region).collect()),
+            0..170 => return Operation::ReadAccounts(list_account_ids(region).collect()),
+            170..200 => {
+                return Operation::ReadAccounts(
+                    (0..LARGE_LOOKUP_SIZE)
+                        .map(|number| create_account_id(region, number))
+                        .collect(),
+                );
+            }
             200..350 if remote_region != region => {
                 let min_checkpoint = self.random.choose_item(&[0, self.workload.remote_checkpoint]);
                 return Operation::ReadRemote(self.draw_account(remote_region), min_checkpoint);

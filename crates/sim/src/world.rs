@@ -180,6 +180,11 @@ impl World {
             Effect::Snapshot(_) => Thread::Maintenance,
         };
         let Some(process) = &mut self.machines[address].process else { return };
+        if let Some((class, _)) = effect.get_shedding_cost()
+            && self.now_us < process.shedding_until_us[class as usize]
+        {
+            return self.coverage.count(Counter::InputShed);
+        }
         let inputs = &mut process.threads[thread as usize].inputs;
         inputs.push_back(effect);
         if inputs.len() == 1 {
