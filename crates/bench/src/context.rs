@@ -13,6 +13,7 @@ use zledger_config::ClusterFile;
 use crate::accounts::AccountLayout;
 use crate::history::Clock;
 use crate::parallel::count_cores;
+use crate::saved_receipts::SavedReceipts;
 use crate::scenario::{Load, Scenario};
 use crate::workload::Workload;
 
@@ -38,6 +39,8 @@ pub struct Context {
     pub cluster_file: ClusterFile,
     /// The highest checkpoint that a remote read has returned, in any region.
     pub highest_checkpoint: AtomicU64,
+    /// By region.
+    pub saved_receipts: Vec<SavedReceipts>,
     id_seed: u64,
     stream_count: AtomicU64,
 }
@@ -54,6 +57,7 @@ impl Context {
             clock: Clock::start(),
             cluster_file,
             highest_checkpoint: AtomicU64::new(0),
+            saved_receipts: scenario.regions.iter().map(|_| SavedReceipts::default()).collect(),
             id_seed: SmallRng::seed_from_u64(scenario.seed ^ nonce << 32).random(),
             stream_count: AtomicU64::new(0),
             scenario,
@@ -72,6 +76,10 @@ impl Context {
 
     /// Returns a client, with connections of its own, for `credential` of `cluster.json`.
     pub fn create_client(&self, credential: &str, traffic: Traffic) -> Result<Client> {
+        Ok(Client::new(&self.create_client_config(credential, traffic)?)?)
+    }
+
+    pub fn create_client_config(&self, credential: &str, traffic: Traffic) -> Result<ClientConfig> {
         let file = &self.cluster_file;
         let files = file.credentials.get(credential);
         let files =
@@ -90,7 +98,7 @@ impl Context {
         if traffic == Traffic::Bulk || 2 * count_cores() < process_count {
             config.liveness_timeout = RELAXED_LIVENESS_TIMEOUT;
         }
-        Ok(Client::new(&config)?)
+        Ok(config)
     }
 
     /// Returns an auditor's client for each replica of `region`; none fails over or retries.

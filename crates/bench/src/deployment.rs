@@ -11,7 +11,9 @@ use zledger_testbed::{
     Cluster, ClusterOptions, Controller, LinkOptions, ReplicaExit, Topology, load_topology,
 };
 
-use crate::scenario::{Action, Link, Scenario};
+use crate::scenario::{Action, Link, Scenario, Step};
+
+const TAMPER_SNAPSHOT_INTERVAL: u64 = 100;
 
 /// Where the cluster of a run is.
 #[derive(Clone, Debug)]
@@ -66,6 +68,11 @@ impl Deployment {
         let mut options = ClusterOptions::new(directory, binary, topology);
         options.peer_proxies =
             scenario.steps.iter().any(|step| matches!(step.action, Action::Isolate(_)));
+        // A restart rehashes everything above the latest snapshot.
+        let keeps_hashes = |step: &Step| matches!(&step.action, Action::Tamper(it) if !it.rehash);
+        if scenario.steps.iter().any(keeps_hashes) {
+            options.snapshot_interval = Some(TAMPER_SNAPSHOT_INTERVAL);
+        }
         for link in scenario.list_links() {
             options
                 .links

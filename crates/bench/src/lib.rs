@@ -22,6 +22,7 @@ mod parallel;
 mod progress;
 mod report;
 mod runner;
+mod saved_receipts;
 pub mod scenario;
 mod session;
 mod setup;

@@ -122,6 +122,11 @@ impl Monitor {
         self.state.lock().statuses[region].iter().flatten().cloned().collect()
     }
 
+    /// Adds a finding of the auditor.
+    pub fn add_alarm(&self, region: &str, kind: &str) {
+        self.state.lock().alarms.insert((region.to_owned(), kind.to_owned()));
+    }
+
     pub fn list_alarms(&self) -> Vec<api::Alarm> {
         let build_alarm = |(region, kind): &(String, String)| api::Alarm {
             region: region.as_str().into(),

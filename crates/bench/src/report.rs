@@ -18,8 +18,13 @@ pub struct Report {
     pub failed_expectations: Vec<String>,
     /// What kept the run from completing, such as a replica that exited by itself.
     pub errors: Vec<String>,
-    /// Every alarm that any replica raised.
+    /// Every alarm that any replica raised, and every finding of the auditor.
     pub alarms: Vec<api::Alarm>,
+    /// The auditor's first finding of each kind about each region.
+    pub findings: Vec<zledger_audit::Finding>,
+    /// The regions whose history a step rewrote or rolled back. The clients' record is then not
+    /// checked, because a rewrite is detected and not prevented.
+    pub rewritten_regions: Vec<String>,
     /// From the first heal before the last complete drain to the end of that drain.
     pub drain_seconds: f64,
     /// The transfers that this drain waited for.
@@ -135,6 +140,8 @@ pub struct Checked {
     pub receipt_count: usize,
     /// Proofs verified offline.
     pub proof_count: usize,
+    /// Receipts that the last audit found in the present chains.
+    pub audited_receipt_count: usize,
 }
 
 /// The failed requests of one kind.

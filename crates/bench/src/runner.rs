@@ -1,6 +1,7 @@
 //! The life cycle of a run: start, set up, perform the steps, recover, collect, check, report.
 
 mod analysis;
+mod audit;
 mod drain;
 mod links;
 mod recovery;
@@ -21,6 +22,7 @@ use zledger_client::{Client, api};
 use zledger_testbed::Controller;
 
 use self::analysis::RunRecord;
+use self::audit::Auditor;
 use self::drain::Drains;
 use self::links::Links;
 use self::replicas::Replicas;
@@ -110,6 +112,7 @@ struct Runner {
     links: Links,
     replicas: Replicas,
     drains: Drains,
+    audit: Auditor,
     record: RunRecord,
 }
 
@@ -133,6 +136,7 @@ impl Runner {
             links: Links::new(&context.scenario),
             replicas: Replicas::default(),
             drains: Drains::default(),
+            audit: Auditor::new(context)?,
             record: RunRecord::new(&context.layout),
         })
     }
@@ -148,8 +152,15 @@ impl Runner {
             self.record.errors.push(format!("{error:#}"));
         }
         self.measure_resources().await?;
-        self.recover().await?;
-        self.collect_final_state().await
+        if self.audit.rewritten_regions.is_empty() {
+            self.recover().await?;
+            self.collect_final_state().await?;
+        } else {
+            // The channels of a rewritten region stop, so its transfers never become final.
+            self.end_faults().await?;
+            self.finish_load().await?;
+        }
+        self.run_final_audit().await
     }
 
     /// Notes what earlier clients of the ledger left, which the checks subtract.
@@ -201,6 +212,9 @@ impl Runner {
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));
         self.record.report.alarms = self.monitor.list_alarms();
+        let get_name = |&region: &usize| self.context.get_region_name(region).to_owned();
+        self.record.report.rewritten_regions =
+            self.audit.rewritten_regions.iter().map(get_name).collect();
         self.record.samples = self.monitor.take_samples();
         self.record.last_drain = self.drains.last_complete;
         self.record

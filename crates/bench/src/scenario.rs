@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::load::{DestinationWeights, Load, Money, Rate};
 pub use self::step::{
-    Action, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations, Target,
+    Action, AuditSelection, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations,
+    Tamper, Target,
 };
 
 /// Largest `account_count`; account indexes are recorded in 29 bits.

@@ -300,6 +300,8 @@ impl Session {
             convert_outcome(&self.context.layout, transfer, &outcome)
         });
         let outcomes: Vec<_> = outcomes.collect::<Result<_>>()?;
+        let saved = &self.context.saved_receipts[transfers[0].debit.get_region()];
+        saved.offer_receipt(&reply.receipts[0], self.context.clock.read_time() / 1000);
         self.recording.lock().evidence.offer_receipts(transfers, &outcomes, reply.receipts);
         Ok(outcomes)
     }

@@ -1,8 +1,9 @@
 //! Formats a report for a terminal.
 
 use indicatif::{BinaryBytes, DecimalBytes, HumanCount};
+use zledger_client::api;
 
-use crate::report::{Checked, PhaseReport, Report};
+use crate::report::{PhaseReport, Report};
 
 /// Returns the phases, the main figures and the verdict of `report`.
 pub fn format_summary(report: &Report) -> String {
@@ -123,7 +124,9 @@ pub(crate) fn describe_drain(report: &Report) -> String {
 }
 
 pub(crate) fn format_verdict(report: &Report) -> String {
-    let mut lines = vec![describe_checked(&report.checked)];
+    let mut lines = vec![describe_checked(report)];
+    let describe_alarm = |alarm: &api::Alarm| format!("Alarm: {} in {}", alarm.kind, alarm.region);
+    lines.extend(report.alarms.iter().map(describe_alarm));
     for violation in &report.violations {
         lines.push(format!(
             "Violation of {}: {:?}, {} times",
@@ -141,7 +144,11 @@ pub(crate) fn format_verdict(report: &Report) -> String {
     lines.join("\n")
 }
 
-fn describe_checked(checked: &Checked) -> String {
+fn describe_checked(Report { checked, rewritten_regions, .. }: &Report) -> String {
+    if !rewritten_regions.is_empty() {
+        let names = rewritten_regions.join(", ");
+        return format!("Checked: only the audit, because the history of {names} was rewritten");
+    }
     if checked.checkpoint_count == 0 {
         return "Checked: nothing, because the run did not reach its end".into();
     }

@@ -46,6 +46,8 @@ pub enum ViolationKind {
     InvalidReceipt,
     /// A proof is missing, does not verify, or does not match the transfer.
     InvalidProof,
+    /// No alarm names a region whose history a step rewrote or rolled back.
+    UndetectedRewrite,
 }
 
 impl ViolationKind {
@@ -60,7 +62,10 @@ impl ViolationKind {
             Self::StrandedHold | Self::WrongOutcome | Self::WrongBalance => "P2",
             Self::NegativeBalance | Self::UnjustifiedRejection | Self::Conservation => "P3",
             Self::NonLinearizableRead | Self::CheckpointRegression | Self::WrongRemoteRead => "P4",
-            Self::InconsistentCheckpoint | Self::InvalidReceipt | Self::InvalidProof => "P5",
+            Self::InconsistentCheckpoint
+            | Self::InvalidReceipt
+            | Self::InvalidProof
+            | Self::UndetectedRewrite => "P5",
         }
     }
 }

@@ -31,6 +31,7 @@ pub struct RunRecord {
     pub initial_sample: Option<Sample>,
     pub initial_totals: Vec<Totals>,
     pub first_checkpoint: u64,
+    pub audited_receipt_count: usize,
     /// Whether the final state was collected, without which the checker cannot run.
     pub is_complete: bool,
 }
@@ -48,6 +49,7 @@ impl RunRecord {
             initial_sample: None,
             initial_totals: vec![Totals::default(); layout.currencies.len()],
             first_checkpoint: 1,
+            audited_receipt_count: 0,
             is_complete: false,
         }
     }
@@ -88,6 +90,7 @@ impl RunRecord {
             report.sample_proof = proofs
                 .max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
         }
+        report.checked.audited_receipt_count = self.audited_receipt_count;
         report.violations = violations.into_list();
         report.errors = self.errors;
         report.passed = report.violations.is_empty()
@@ -170,5 +173,6 @@ fn count_checked(regions: &[RegionHistory], evidence: &[Evidence]) -> Checked {
         checkpoint_count: regions.iter().map(|region| region.checkpoints.len()).max().unwrap_or(0),
         receipt_count: evidence.iter().map(Evidence::count_receipts).sum(),
         proof_count: evidence.iter().map(|evidence| evidence.proofs.len()).sum(),
+        ..Checked::default()
     }
 }

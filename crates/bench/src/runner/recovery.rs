@@ -15,17 +15,23 @@ use crate::parallel::map_regions;
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Runner {
-    /// Brings every transfer to its final outcome.
-    pub(super) async fn recover(&mut self) -> Result<()> {
-        let stage = self
-            .progress
-            .start_stage("Stopping the load and waiting until every transfer is final");
+    /// Stops new arrivals, heals every link, and starts every replica.
+    pub(super) async fn end_faults(&mut self) -> Result<()> {
         self.get_load_generator().stop_arrivals();
         self.links.stop_oscillations().await?;
         if let Some(controller) = &self.controller {
             reset_links(controller, &self.context.scenario).await?;
             self.repair_replicas().await?;
         }
+        Ok(())
+    }
+
+    /// Brings every transfer to its final outcome.
+    pub(super) async fn recover(&mut self) -> Result<()> {
+        let stage = self
+            .progress
+            .start_stage("Stopping the load and waiting until every transfer is final");
+        self.end_faults().await?;
         self.wait_until_healthy().await?;
         let restarts = std::mem::take(&mut self.replicas.restarts).join_all().await;
         self.record.report.restart_seconds =

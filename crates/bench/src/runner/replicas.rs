@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tokio::task::JoinSet;
 use zledger_client::api::ReplicaRole;
-use zledger_testbed::{Isolation, ProcessState, ReplicaName, ReplicaStatus};
+use zledger_testbed::{Isolation, ProcessState, ReplicaName, ReplicaStatus, Tampering};
 
 use super::Runner;
 use super::waiting::wait_until;
 use crate::progress::Stage;
-use crate::scenario::{ReplicaSelection, Target};
+use crate::scenario::{ReplicaSelection, Tamper, Target};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const RESTART_TIMEOUT: Duration = Duration::from_mins(10);
@@ -80,7 +80,14 @@ impl Runner {
         let names: Vec<_> =
             selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)).collect();
         let started_at = Instant::now();
-        try_join_all(names.iter().map(|name| self.apply_to_replica(fault, name))).await?;
+        if fault == Fault::RestoreDisk
+            && names.len() == usize::from(self.context.scenario.replica_count)
+        {
+            self.get_controller().restore_region(region).await?;
+            self.audit.rewritten_regions.insert(self.context.scenario.find_region(region)?);
+        } else {
+            try_join_all(names.iter().map(|name| self.apply_to_replica(fault, name))).await?;
+        }
         stage.print_result(&format!(
             "replicas: {}",
             Vec::from_iter(names.iter().map(ReplicaName::to_string)).join(", ")
@@ -98,6 +105,26 @@ impl Runner {
                 });
             }
         }
+        Ok(())
+    }
+
+    pub(super) async fn tamper_with_replicas(
+        &mut self,
+        tamper: &Tamper,
+        stage: &Stage,
+    ) -> Result<()> {
+        let selection = tamper.get_selection();
+        let ReplicaSelection { region, target, .. } = &selection;
+        // Like a wipe, it applies to a replica in any state.
+        let candidates = self.list_candidates(Fault::Wipe, &selection).await?;
+        let selected = select_replicas(candidates, &selection, false);
+        ensure!(!selected.is_empty(), "no replica of {region} fits target {target:?}");
+        let names = Vec::from_iter(selected.iter().map(|it| ReplicaName::new(region, it.index)));
+        let Tamper { alteration, rehash, .. } = *tamper;
+        let tampering = Tampering { alteration, transfer: None, rehash };
+        let rewrite = self.get_controller().tamper(&names, tampering).await?;
+        self.audit.rewritten_regions.insert(self.context.scenario.find_region(region)?);
+        stage.print_result(&rewrite.to_string());
         Ok(())
     }
 

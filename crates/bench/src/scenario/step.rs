@@ -2,11 +2,12 @@
 
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
+use zledger_testbed::Alteration;
 
 use super::{MAX_SECONDS, Scenario, ensure_range};
 
 /// Actions of the scenario format that this version cannot perform.
-const UNSUPPORTED_ACTIONS: [&str; 3] = ["corrupt_disk", "tamper", "audit"];
+const UNSUPPORTED_ACTIONS: [&str; 1] = ["corrupt_disk"];
 
 /// One action, optionally measured and checked.
 #[derive(Clone, Debug, Deserialize)]
@@ -67,6 +68,10 @@ pub enum Action {
     Rejoin(ReplicaSelection),
     /// Restarts replicas with empty data directories.
     Wipe(ReplicaSelection),
+    /// Rewrites the region's first transfer in the replicas' logs, with valid checksums.
+    Tamper(Tamper),
+    /// Runs the auditor.
+    Audit(AuditSelection),
     /// Copies data directories aside.
     SaveDisk(ReplicaSelection),
     /// Restarts replicas with their saved data directories.
@@ -110,6 +115,38 @@ pub struct ReplicaSelection {
     pub target: Target,
     /// How many; by default 1, or every replica for [`Target::All`].
     pub count: Option<usize>,
+}
+
+/// The keys of `tamper`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tamper {
+    region: String,
+    target: Target,
+    count: Option<usize>,
+    /// The change to the transfer.
+    #[serde(default)]
+    pub alteration: Alteration,
+    /// Removes the derived files, so that the replicas rehash and re-sign the history.
+    #[serde(default)]
+    pub rehash: bool,
+}
+
+impl Tamper {
+    /// Returns the replicas to tamper with.
+    pub fn get_selection(&self) -> ReplicaSelection {
+        ReplicaSelection { region: self.region.clone(), target: self.target, count: self.count }
+    }
+}
+
+/// The optional keys of `audit`, which it shares with the process actions. They are validated but
+/// narrow nothing, because a fork shows only in a comparison with other replicas and regions.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuditSelection {
+    region: Option<String>,
+    target: Option<Target>,
+    count: Option<usize>,
 }
 
 /// The `target` key.
@@ -211,7 +248,11 @@ impl Action {
     pub(crate) fn is_fault(&self) -> bool {
         !matches!(
             self,
-            Self::Run { .. } | Self::SetLoad { .. } | Self::Backlog { .. } | Self::Drain { .. }
+            Self::Run { .. }
+                | Self::SetLoad { .. }
+                | Self::Backlog { .. }
+                | Self::Drain { .. }
+                | Self::Audit(_)
         )
     }
 
@@ -244,6 +285,12 @@ impl Action {
                 ensure_range("until_percent", until_percent.unwrap_or(100.0), 0.0, 100.0)?;
                 ensure_range("timeout_seconds", timeout_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
                 between.iter().try_for_each(|between| scenario.find_pair(between).map(drop))
+            }
+            Self::Tamper(tamper) => tamper.get_selection().validate(scenario),
+            Self::Audit(AuditSelection { region, target, count }) => {
+                let region = region.as_ref().unwrap_or(&scenario.regions[0]).clone();
+                ReplicaSelection { region, target: target.unwrap_or(Target::All), count: *count }
+                    .validate(scenario)
             }
             Self::Kill(selection)
             | Self::Pause(selection)

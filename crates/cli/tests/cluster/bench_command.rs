@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 use zledger_testbed::{ClusterStatus, Controller};
 
@@ -87,6 +87,39 @@ async fn tiny_scenario_passes_and_leaves_no_data() {
     }
     assert!(report["restart_seconds"].as_f64().unwrap() > 0.0);
     assert!(list_clusters(directory.path()).is_empty());
+}
+
+/// Asserts that the run passes, and that all alarms are about `sg` and have one of `kinds`.
+async fn check_rewrite_scenario(scenario: &str, process_count: usize, kinds: &[&str]) {
+    let (_permit, directory) =
+        (reserve_processes(process_count).await, tempfile::tempdir().unwrap());
+    let (status, report) =
+        finish_bench(spawn_bench(directory.path(), scenario, &[]), directory.path()).await;
+    let alarms = report["alarms"].as_array().unwrap();
+    assert!(status.success() && report["rewritten_regions"] == json!(["sg"]));
+    let is_expected =
+        |it: &Value| it["region"] == "sg" && kinds.iter().any(|kind| it["kind"] == *kind);
+    assert!(
+        alarms.iter().all(is_expected) && report["findings"][0]["region"] == "sg",
+        "{alarms:?}"
+    );
+}
+
+#[tokio::test]
+async fn tamper_scenario_raises_the_expected_alarm() {
+    check_rewrite_scenario(include_str!("../../../../scenarios/tamper.toml"), 9, &["fork"]).await;
+}
+
+/// A single region has no peer, so only the saved receipts can show the rollback.
+#[tokio::test]
+async fn audit_step_detects_a_restored_region() {
+    let steps = r#"step = [
+        { action = "save_disk", region = "sg", target = "all" },
+        { action = "run", seconds = 1 },
+        { action = "restore_disk", region = "sg", target = "all" },
+        { action = "audit", region = "sg", target = "all", expect = { alarm = ["sg"] } },
+    ]"#;
+    check_rewrite_scenario(&format!("{SINGLE_REGION}{steps}"), 3, &["rollback", "fork"]).await;
 }
 
 #[tokio::test]

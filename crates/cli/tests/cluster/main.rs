@@ -15,4 +15,5 @@ mod idempotency;
 mod init_command;
 mod overload;
 mod support;
+mod tampering;
 mod walk_through;

@@ -1,0 +1,258 @@
+//! Rewrites of acknowledged history in `sg`, and who detects them.
+
+use std::fs;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::Command;
+use zledger_client::Method;
+use zledger_client::api::{Checkpoint, Outcome, OutcomeStatus, Status, Uuid};
+use zledger_testbed::ReplicaName;
+
+use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+
+const REGIONS: [&str; 3] = ["sg", "fra", "va"];
+const HONEST_REGIONS: [&str; 2] = ["fra", "va"];
+/// The exit status of an audit command that has a finding.
+const FINDING_STATUS: i32 = 3;
+
+const VERIFY_RECEIPTS: &str = "audit verify-receipt replies.jsonl --trust-root trust-root.json \
+                               --cluster CLUSTER --evidence evidence.json --json";
+const VERIFY_EVIDENCE: &str =
+    "audit verify-evidence evidence.json --trust-root trust-root.json --json";
+const WATCH_PINNED: &str =
+    "audit watch --cluster CLUSTER --state pinned.json --evidence evidence.json --once --json";
+const WATCH_UNPINNED: &str =
+    "audit watch --cluster CLUSTER --state unpinned.json --evidence evidence.json --once --json";
+
+/// A cluster, and the working directory of a bank and an auditor.
+struct Fixture {
+    cluster: TestCluster,
+    directory: TempDir,
+    /// The replies to the transfers of `sg`, which are also in `replies.jsonl`.
+    replies: Vec<Outcome<Uuid>>,
+}
+
+impl Fixture {
+    async fn start(regions: &[&str], replica_count: u8) -> Self {
+        let cluster = TestCluster::start(regions, replica_count).await;
+        for region in regions {
+            cluster
+                .open_accounts(&[1, 2].map(|it| format!("{region}:1:{it}").into()), 100_000)
+                .await;
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let trust_root = cluster.controller.get_directory().join("trust-root.json");
+        fs::copy(trust_root, directory.path().join("trust-root.json")).unwrap();
+        Self { cluster, directory, replies: Vec::new() }
+    }
+
+    /// Returns the exit status and the last line of output. `CLUSTER` is the cluster's directory.
+    async fn run_command(&self, line: &str) -> (i32, String) {
+        let cluster = self.cluster.controller.get_directory().to_str().unwrap();
+        let arguments = line.split(' ').map(|word| word.replace("CLUSTER", cluster));
+        let mut command = Command::new(BINARY);
+        let output = command.args(arguments).current_dir(&self.directory).output().await.unwrap();
+        let stdout = String::from_utf8(output.stdout).unwrap();
+        let last_line = stdout.lines().last().unwrap_or_default().to_owned();
+        eprintln!("$ {line}\n{last_line}\n{}", String::from_utf8_lossy(&output.stderr));
+        (output.status.code().unwrap(), last_line)
+    }
+
+    async fn assert_success(&self, line: &str) -> String {
+        let (status, output) = self.run_command(line).await;
+        assert_eq!(status, 0, "{line}");
+        output
+    }
+
+    /// Asserts that the command finds faults of `sg` alone, each of one of `kinds`.
+    async fn assert_finding(&self, line: &str, kinds: &[&str]) {
+        let (status, output) = self.run_command(line).await;
+        assert_eq!(status, FINDING_STATUS, "{line}");
+        let report: Value = serde_json::from_str(&output).unwrap();
+        let findings = report["findings"].as_array().unwrap();
+        let is_expected =
+            |it: &Value| it["region"] == "sg" && kinds.iter().any(|kind| it["kind"] == *kind);
+        assert!(!findings.is_empty() && findings.iter().all(is_expected), "{line}: {findings:?}");
+    }
+
+    /// Also asserts that the evidence file convicts `sg`, without the cluster.
+    async fn assert_evidence(&self, line: &str, kinds: &[&str]) {
+        self.assert_finding(line, kinds).await;
+        self.assert_finding(VERIFY_EVIDENCE, kinds).await;
+        fs::remove_file(self.directory.path().join("evidence.json")).unwrap();
+    }
+
+    /// Sends a transfer from `sg` to each of `payees`, and returns the height of the last.
+    async fn send_transfers(&mut self, payees: &[&str]) -> u64 {
+        for (amount, payee) in (10..).zip(payees) {
+            let transfer = build_transfer("sg:1:1", payee, amount);
+            self.replies.push(self.cluster.send_transfer(&transfer).await);
+        }
+        let lines = self.replies.iter().map(|reply| serde_json::to_string(reply).unwrap() + "\n");
+        fs::write(self.directory.path().join("replies.jsonl"), lines.collect::<String>()).unwrap();
+        self.replies.last().unwrap().position.height
+    }
+
+    async fn wait_until_checkpointed(&self, region: &str, height: u64) {
+        for observer in self.cluster.topology.regions.iter().filter(|it| *it != "sg") {
+            let is_covered = |checkpoint: &Checkpoint| {
+                checkpoint.heads.get(region).is_some_and(|head| head.height >= height)
+            };
+            self.cluster.wait_for_checkpoint(observer, is_covered).await;
+        }
+    }
+
+    /// Asserts that the auditor accepts the history, and pins it.
+    async fn assert_no_finding(&self) {
+        self.assert_success(VERIFY_RECEIPTS).await;
+        self.assert_success(WATCH_PINNED).await;
+    }
+
+    async fn save_disks(&self) {
+        for replica in self.cluster.topology.list_region_replicas("sg") {
+            self.cluster.controller.save_disk(&replica).await.unwrap();
+        }
+    }
+
+    /// Runs a `dev` command that restarts `sg`, and waits until the region serves again.
+    async fn restart_region(&self, line: &str) {
+        self.assert_success(line).await;
+        for replica in self.cluster.topology.list_region_replicas("sg") {
+            self.cluster.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
+        }
+    }
+
+    /// Waits until `replica` reports an alarm, which must be its only one and be about `sg`.
+    async fn wait_for_alarm(&self, replica: &ReplicaName, kinds: &[&str]) -> Status {
+        let client = self.cluster.pin_client("operator", replica);
+        let status = wait_for_value(&format!("{replica} has an alarm"), async || {
+            client.get_status(&replica.region).await.ok().filter(|it| !it.alarms.is_empty())
+        })
+        .await;
+        let [alarm] = &status.alarms[..] else { panic!("{:?}", status.alarms) };
+        assert!(alarm.region == "sg" && kinds.contains(&alarm.kind.as_str()), "{alarm:?}");
+
+        let reply = client.send_raw_request(&replica.region, Method::GET, "/metrics", "").await;
+        let metrics = String::from_utf8(reply.unwrap().into()).unwrap();
+        let expected = format!("zledger_alarm{{region=\"sg\",kind=\"{}\"}} 1", alarm.kind);
+        assert!(metrics.lines().any(|line| line == expected), "{metrics}");
+        status
+    }
+
+    /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
+    async fn assert_region_is_stopped(&self, kinds: &[&str]) {
+        let cluster = &self.cluster;
+        for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
+            let status = self.wait_for_alarm(&replica, kinds).await;
+            let alarm = serde_json::to_vec(&status.alarms[0]).unwrap();
+            fs::write(self.directory.path().join("evidence.json"), alarm).unwrap();
+            self.assert_finding(VERIFY_EVIDENCE, kinds).await;
+        }
+        let list_counters = async || {
+            let mut counters = Vec::new();
+            for region in HONEST_REGIONS {
+                let link = cluster.get_link(region, "sg").await;
+                counters.push((link.received_count, link.resolved_count));
+            }
+            counters
+        };
+        let counters = list_counters().await;
+        let stopped =
+            [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];
+        for transfer in &stopped {
+            assert_eq!(cluster.send_transfer(transfer).await.status, OutcomeStatus::Held);
+        }
+
+        // These take several round trips longer than an open channel would need for `stopped`.
+        cluster.settle_transfer("fra:1:1", "va:1:1", 5).await;
+        cluster.settle_transfer("va:1:1", "fra:1:1", 7).await;
+        let local = cluster.send_transfer(&build_transfer("fra:1:1", "fra:1:2", 3)).await;
+        assert_eq!(local.status, OutcomeStatus::Settled);
+        self.wait_until_checkpointed("fra", local.position.height).await;
+
+        assert_eq!(list_counters().await, counters);
+        for transfer in &stopped {
+            assert_eq!(cluster.get_transfer(transfer).await.status, OutcomeStatus::Held);
+        }
+        let status = cluster.controller.get_status().await.unwrap();
+        assert_eq!(status.list_exits().next(), None);
+    }
+}
+
+/// The region signs the rewritten history with the keys of all of its `replica_count` replicas.
+async fn check_resigned_rewrite(alteration: &str, first_payee: &str, replica_count: u8) {
+    let mut fixture = Fixture::start(&REGIONS, replica_count).await;
+    let height = fixture.send_transfers(&[first_payee, "sg:1:2", "fra:1:1", "va:1:1"]).await;
+    fixture.cluster.check_conservation().await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_no_finding().await;
+
+    let command = format!("dev tamper --dir CLUSTER sg --alteration {alteration} --rehash");
+    fixture.restart_region(&command).await;
+    fixture.assert_evidence(VERIFY_RECEIPTS, &["fork"]).await;
+    fixture.assert_evidence(WATCH_PINNED, &["fork"]).await;
+    fixture.assert_evidence(WATCH_UNPINNED, &["fork"]).await;
+    fixture.assert_region_is_stopped(&["fork"]).await;
+}
+
+#[tokio::test]
+async fn edit_that_all_seven_replicas_sign_is_proven() {
+    check_resigned_rewrite("edit", "sg:1:2", 7).await;
+}
+
+#[tokio::test]
+async fn rehashed_drop_of_a_credited_transfer_is_proven() {
+    check_resigned_rewrite("drop", "fra:1:1", 3).await;
+}
+
+/// No balance, total or counter differs afterwards.
+#[tokio::test]
+async fn rehashed_reorder_is_proven() {
+    check_resigned_rewrite("reorder", "sg:1:2", 3).await;
+}
+
+#[tokio::test]
+async fn restore_below_a_checkpoint_is_proven() {
+    let mut fixture = Fixture::start(&REGIONS, 3).await;
+    fixture.save_disks().await;
+    let payees = [&["sg:1:2"; 100][..], &["fra:1:1", "va:1:1"]].concat();
+    let height = fixture.send_transfers(&payees).await;
+    fixture.cluster.check_conservation().await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_no_finding().await;
+
+    // The rollback becomes a fork once the restored chain has grown past the witnesses.
+    let kinds = ["rollback", "fork"];
+    fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
+    fixture.assert_evidence(VERIFY_RECEIPTS, &kinds).await;
+    fixture.assert_evidence(WATCH_PINNED, &kinds).await;
+    fixture.assert_evidence(WATCH_UNPINNED, &kinds).await;
+    fixture.assert_region_is_stopped(&kinds).await;
+}
+
+#[tokio::test]
+async fn restore_that_only_receipts_witness_is_proven() {
+    let mut fixture = Fixture::start(&REGIONS, 3).await;
+    for region in HONEST_REGIONS {
+        fixture.cluster.controller.cut(Some(["sg", region]), false).await.unwrap();
+    }
+    fixture.save_disks().await;
+    let height = fixture.send_transfers(&[&["sg:1:2"; 100][..], &["fra:1:1"]].concat()).await;
+    fixture.assert_success(VERIFY_RECEIPTS).await;
+
+    fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
+    fixture.assert_evidence(VERIFY_RECEIPTS, &["rollback", "fork"]).await;
+
+    // The other regions accept the restored chain, and it overtakes the receipts.
+    let cluster = &fixture.cluster;
+    cluster.controller.heal(None, false).await.unwrap();
+    let transfer = || build_transfer("sg:1:2", "sg:1:1", 1);
+    wait_until("sg is above the receipts", async || {
+        cluster.send_transfer(&transfer()).await.position.height > height
+    })
+    .await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_success(WATCH_UNPINNED).await;
+    fixture.assert_evidence(VERIFY_RECEIPTS, &["fork"]).await;
+}
