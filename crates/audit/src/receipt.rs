@@ -196,6 +196,8 @@ impl Verifier<'_, '_> {
             | (OutcomeStatus::Held, Some(OutcomeStatus::Refunded), Some(_)) => {
                 proven.unverified_status = result.status;
             }
+            // The destination reports its refusal as `held` until it learns of the refund.
+            (OutcomeStatus::Refunded, Some(OutcomeStatus::Held), None) => {}
             _ => {
                 check_field("status", &result.status, &Some(proven.status))?;
                 check_field("reason", &result.reason, &proven.reason)?;

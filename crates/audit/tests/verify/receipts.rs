@@ -67,6 +67,14 @@ fn final_status_of_a_hold_is_reported_as_unverified() {
 }
 
 #[test]
+fn refusal_verifies_before_the_destination_learns_of_the_refund() {
+    let event = verify(&render_single(4, "held", REFUSAL_4)).unwrap().remove(0);
+    assert_eq!(event.status, OutcomeStatus::Refunded);
+    assert_error(&render_single(4, "settled", REFUSAL_4), "`status`");
+    assert_error(&render_single(3, "held", CREDIT_3), "`status`");
+}
+
+#[test]
 fn each_edited_readable_field_fails() {
     let mut reply = render_single(2, "rejected", REJECTION_2);
     reply["reason"] = "account_frozen".into();
