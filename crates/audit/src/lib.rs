@@ -5,6 +5,7 @@
 //!   what a document says.
 //! - [`Cluster::check_receipts`] and [`watch_once`] compare what a region signed earlier with its
 //!   present chain. A contradiction is a [`Finding`], with [`Evidence`] that verifies offline.
+//! - [`export_history`] copies the history, and [`replay_export`] recomputes all of it.
 //!
 //! The crate shares no code with the state machine or the HTTP server, and so cannot share their
 //! bugs. `docs/auditing.md` is the guide.
@@ -13,12 +14,15 @@ mod checkpoints;
 mod cluster;
 mod error;
 mod evidence;
+mod export;
 mod finding;
 mod lifecycle;
 mod proof;
 mod readable;
 mod receipt;
+mod record_file;
 mod remote;
+mod replay;
 mod request;
 mod watch;
 mod witness;
@@ -26,8 +30,10 @@ mod witness;
 pub use cluster::Cluster;
 pub use error::AuditError;
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
+pub use export::{Manifest, RegionExport, export_history};
 pub use finding::{Failure, Finding, FindingKind};
 pub use proof::{ProvenTransfer, verify_proof_document};
 pub use receipt::{ProvenEvent, ReplyVerifier, SavedReply, verify_reply};
+pub use replay::{ChannelReport, RegionSummary, ReplayOptions, ReplayReport, replay_export};
 pub use watch::{RegionReport, WatchReport, WatchState, watch_once};
 pub use witness::{Challenge, Witness};

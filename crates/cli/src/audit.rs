@@ -1,8 +1,10 @@
 //! `zledger audit`: the auditor's commands, and what they share.
 
 mod evidence;
+mod export;
 mod proof;
 mod receipts;
+mod replay;
 mod watch;
 
 use std::fs::File;
@@ -12,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::runtime::Runtime;
 use zledger_audit::{Cluster, Failure, Finding};
@@ -42,6 +45,10 @@ enum Command {
     VerifyEvidence(evidence::Arguments),
     /// Follow all regions, and detect forks and rollbacks
     Watch(watch::Arguments),
+    /// Copy every region's history to a directory
+    Export(export::Arguments),
+    /// Recompute every hash, result and balance of an export, offline
+    Replay(replay::Arguments),
 }
 
 /// How a command calls the cluster.
@@ -82,6 +89,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::VerifyReceipt(arguments) => receipts::run(&arguments, &mut output),
         Command::VerifyEvidence(arguments) => evidence::run(&arguments, &mut output),
         Command::Watch(arguments) => watch::run(&arguments, &mut output),
+        Command::Export(arguments) => export::run(&arguments, &mut output),
+        Command::Replay(arguments) => replay::run(&arguments, &mut output),
     };
     output.flush()?;
     let findings = findings?;
@@ -119,6 +128,11 @@ fn save_evidence(findings: &[Finding], path: &Path) {
 fn get_evidence_path(chosen: &Option<PathBuf>, input: &Path) -> PathBuf {
     let input = if input == Path::new("-") { Path::new("stdin") } else { input };
     chosen.clone().unwrap_or_else(|| input.with_added_extension("evidence.json"))
+}
+
+/// The bar is drawn only on a terminal.
+fn create_progress_bar(template: &str) -> ProgressBar {
+    ProgressBar::new(0).with_style(ProgressStyle::with_template(template).expect("a constant"))
 }
 
 fn create_runtime() -> io::Result<Runtime> {

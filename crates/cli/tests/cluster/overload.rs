@@ -227,7 +227,11 @@ async fn large_lookups_and_reads_of_evicted_blocks_are_correct_during_writes() {
             cluster.settle_transfer(&ids[2], &ids[MAX_BATCH_ITEMS - 1], 1).await;
         }
     };
-    tokio::join!(join_all((0..8).map(|_| look_up())), join_all((0..20).map(|_| read_old())), write());
+    tokio::join!(
+        join_all((0..8).map(|_| look_up())),
+        join_all((0..20).map(|_| read_old())),
+        write()
+    );
     cluster.check_invariants().await;
 }
 
