@@ -18,20 +18,20 @@ pub(crate) fn create_input_error(message: String) -> io::Error {
 /// After a failed `fdatasync`, Linux marks the dirty pages clean, so a retry would report success
 /// for data that never reached the disk.
 #[derive(Debug, Default)]
-pub(crate) struct FailureLatch(OnceLock<String>);
+pub(crate) struct FailureLatch(OnceLock<(io::ErrorKind, String)>);
 
 impl FailureLatch {
     pub fn check_healthy(&self) -> io::Result<()> {
         match self.0.get() {
             None => Ok(()),
-            Some(cause) => Err(io::Error::other(format!("an earlier operation failed: {cause}"))),
+            Some((kind, cause)) => Err(io::Error::new(*kind, format!("an earlier operation failed: {cause}"))),
         }
     }
 
     pub fn run_guarded<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.check_healthy()?;
         operation().inspect_err(|error| {
-            self.0.get_or_init(|| error.to_string());
+            self.0.get_or_init(|| (error.kind(), error.to_string()));
         })
     }
 }

@@ -55,6 +55,11 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
 }
 
+/// Checks that the file `name` exists and has an intact header.
+pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)
+}
+
 /// A file that starts with a header, and its name for error messages.
 #[derive(Debug)]
 pub(crate) struct StoredFile {
@@ -80,13 +85,18 @@ impl StoredFile {
         Ok(Self { name: name.to_owned(), file })
     }
 
-    /// Opens a file that must exist, and returns it with the parameters of its header.
-    pub fn open(disk: &dyn Disk, name: &str, magic: Magic) -> io::Result<(Self, [u64; 2])> {
+    /// Opens a file that must exist, without reading its header.
+    pub fn open_unverified(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         let file = disk.open(name).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => create_corruption_error(name, 0, "the file is missing"),
             _ => error,
         })?;
-        let file = Self { name: name.to_owned(), file };
+        Ok(Self { name: name.to_owned(), file })
+    }
+
+    /// Opens a file that must exist, and returns it with the parameters of its header.
+    pub fn open(disk: &dyn Disk, name: &str, magic: Magic) -> io::Result<(Self, [u64; 2])> {
+        let file = Self::open_unverified(disk, name)?;
         let header = file.read_block(0, HEADER_SIZE as usize, [0, 0])?;
         if header[..8] != magic {
             let (actual, expected) = (header[..8].escape_ascii(), magic.escape_ascii());

@@ -81,6 +81,12 @@ impl Disk for FileSystemDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all().map_err(add_context("sync", &self.path))
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)
+            .map_err(|errno| add_context("stat", &self.path)(errno.into()))?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
 }
 
 #[derive(Debug)]
@@ -91,7 +97,12 @@ struct FileSystemFile {
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(add_context("read", &self.path))
+        // A sector that the device cannot read is repaired like one with a wrong checksum.
+        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
+            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
+            _ => error,
+        };
+        self.file.read_exact_at(buffer, offset).map_err(classify).map_err(add_context("read", &self.path))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

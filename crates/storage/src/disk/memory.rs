@@ -128,6 +128,11 @@ impl Disk for MemoryDisk {
         state.unsynced_operations.clear();
         Ok(())
     }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let is_full = self.state.lock().fault == Some(Fault::StorageFull);
+        Ok(if is_full { 0 } else { u64::MAX })
+    }
 }
 
 type SharedInode = Arc<Mutex<Inode>>;

@@ -39,6 +39,11 @@ pub trait Disk: Send + Sync + Debug {
 
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
+
+    /// Returns the number of bytes that can still be written. The default is no limit.
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// An open file. All access is positional, so threads can share one handle.

@@ -51,6 +51,11 @@ impl Manifest {
         file.publish_as(disk, name)
     }
 
+    /// Checks that the stored manifest exists and is intact.
+    pub fn verify(disk: &dyn Disk, index_name: &str) -> io::Result<()> {
+        Self::read(disk, &format_manifest_name(index_name)).map(drop)
+    }
+
     fn read(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         let (file, [size, _]) = StoredFile::open(disk, name, MAGIC)?;
         let body = file.read_block(HEADER_SIZE, size as usize + CHECKSUM_SIZE, [0, HEADER_SIZE])?;

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
 
-use crate::Disk;
+use crate::{Disk, ScrubCursor};
 use crate::error::{FailureLatch, create_input_error};
 use maintainer::Jobs;
 use manifest::Manifest;
@@ -41,6 +41,7 @@ use version::Version;
 type Pair = (u64, u64);
 
 const PAGE_SIZE: usize = 4096;
+const SCRUB_PAGE_COUNT: u64 = 16;
 const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
@@ -214,6 +215,25 @@ impl Index {
     /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.
     pub fn is_full(&self) -> bool {
         self.shared.ingest.lock().pending_flushes.len() >= FULL_FLUSH_COUNT
+    }
+
+    /// Verifies the next 64 KiB of the runs, and after them the manifest. Returns the number of
+    /// bytes read, or `None` at the end.
+    pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
+        let Shared { disk, name, version, .. } = &*self.shared;
+        let version = version.load_full();
+        let runs = version.runs.iter().map(|cached| &cached.run);
+        let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
+            if !version.runs.is_empty() {
+                Manifest::verify(&**disk, name)?;
+            }
+            return Ok(None);
+        };
+        let start = if run.id == cursor.file_id { cursor.block_index.max(1) } else { 1 };
+        let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
+        Run::open(&**disk, name, (run.id, run.page_count))?.verify_pages(start..end)?;
+        cursor.advance(run.id, end, run.page_count);
+        Ok(Some((end - start) * PAGE_SIZE as u64))
     }
 
     /// Returns the handle for the index's background work.

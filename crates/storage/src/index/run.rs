@@ -83,6 +83,15 @@ impl Run {
         Ok(())
     }
 
+    pub fn verify_pages(&self, page_indexes: std::ops::Range<u64>) -> io::Result<()> {
+        let mut bytes = [0; PAGE_SIZE];
+        for page_index in page_indexes {
+            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
+            self.verify_page(page_index, &bytes)?;
+        }
+        Ok(())
+    }
+
     fn parse_data_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<DataPage<'a>> {
         DataPage::parse(self.verify_page(page_index, bytes)?)
             .ok_or_else(|| self.report_corruption(page_index, "malformed data page"))

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// A span with several entries has at most this size, which bounds the cost of a random read.
-const MAX_SPAN_SIZE: u64 = 16 << 10;
+pub(super) const MAX_SPAN_SIZE: u64 = 16 << 10;
 
 /// A byte range of a stream whose entries have consecutive indexes and one term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +32,11 @@ impl Layout {
     /// Returns the index from which this segment supersedes all earlier ones.
     pub fn get_first_index(&self) -> u64 {
         self.spans.first().map_or(self.last_index + 1, |span| span.first_index)
+    }
+
+    /// Returns the stream offset at which each span starts.
+    pub fn list_span_offsets(&self) -> impl Iterator<Item = u64> {
+        self.spans.iter().map(|span| span.bytes.start)
     }
 
     /// Adds the span of a single entry, which replaces the entries from its index on.
@@ -71,6 +76,11 @@ impl Catalog {
     pub fn add_segment(&mut self, first_index: u64, sequence: u64) {
         while self.segments.pop_if(|segment| segment.0 >= first_index).is_some() {}
         self.segments.push((first_index, sequence));
+    }
+
+    pub fn find_first_index(&self, sequence: u64) -> Option<u64> {
+        let position = self.segments.binary_search_by_key(&sequence, |segment| segment.1).ok()?;
+        Some(self.segments[position].0)
     }
 
     /// Returns the first index and the sequence number of the segment that holds `index`, and the

@@ -19,6 +19,8 @@ mod preallocator;
 mod reader;
 mod record;
 mod recovery;
+mod repair;
+mod salvage;
 mod sector;
 mod segment;
 mod writer;
@@ -28,6 +30,8 @@ use std::sync::Arc;
 
 pub use preallocator::Preallocator;
 pub use reader::LogReader;
+pub use repair::{LogRepair, RepairStep};
+pub use salvage::Salvage;
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -98,6 +102,11 @@ impl Log {
     /// [`io::ErrorKind::InvalidData`] if a segment is missing or the last one is corrupt.
     /// Corruption in an older segment is reported by the read that reaches it.
     pub fn open(disk: Arc<dyn Disk>, options: LogOptions) -> io::Result<(LogWriter, LogReader)> {
+        repair::check_no_repair(&*disk)?;
+        Self::open_segments(disk, options)
+    }
+
+    fn open_segments(disk: Arc<dyn Disk>, options: LogOptions) -> io::Result<(LogWriter, LogReader)> {
         options.validate()?;
         let (state, hard_state) = recovery::recover_log(&*disk, &options)?;
         let reader = LogReader::new(disk.clone(), options, state);

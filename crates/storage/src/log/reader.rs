@@ -10,10 +10,14 @@ use zledger_consensus::{Entry, LogSource};
 
 use super::layout::{Catalog, Layout, Span};
 use super::record::{Record, decode_record};
+use super::sector::{PAYLOAD_SIZE, get_sector_index};
 use super::segment::{Segment, SegmentName};
 use super::{LogOptions, Preallocator};
-use crate::Disk;
+use crate::{Disk, ScrubCursor};
+use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
+
+const SCRUB_SECTOR_COUNT: u64 = 128;
 
 /// A handle for reading the entries that [`LogWriter::sync`](super::LogWriter::sync) made durable.
 #[derive(Clone, Debug)]
@@ -85,6 +89,45 @@ impl LogReader {
     /// Returns the handle for the log's background work.
     pub fn get_preallocator(&self) -> Preallocator {
         self.shared.preallocator.clone()
+    }
+
+    /// Verifies the next 64 KiB of durable sectors, including those of replaced entries. Returns
+    /// the number of bytes read, or `None` at the end of the log.
+    pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
+        let ScrubCursor { file_id: sequence, block_index: start } = *cursor;
+        let (active_sequence, active_length) = {
+            let state = self.shared.state.read();
+            (state.segment.sequence, state.tail.stream_offset)
+        };
+        if sequence > active_sequence {
+            return Ok(None);
+        }
+        // Opening by name also detects a removed file whose handle is cached.
+        let segment = Segment::open(&*self.shared.disk, self.find_segment_name(sequence)?)?;
+        let sector_count = if sequence == active_sequence {
+            get_sector_index(active_length)
+        } else {
+            segment.file.get_length()? / SECTOR_SIZE as u64 - 1
+        };
+        let end = sector_count.min(start + SCRUB_SECTOR_COUNT);
+        if sequence < active_sequence && end == sector_count {
+            segment.read_seal()?;
+        }
+        // One byte of the last sector is enough, because that sector may be partly filled.
+        let [start_offset, end_offset] = [start, end].map(|index| index * PAYLOAD_SIZE as u64);
+        segment.read_stream(start_offset..end_offset.saturating_sub(PAYLOAD_SIZE as u64 - 1))?;
+        cursor.advance(sequence, end, sector_count);
+        Ok(Some(end.saturating_sub(start) * SECTOR_SIZE as u64))
+    }
+
+    fn find_segment_name(&self, sequence: u64) -> io::Result<SegmentName> {
+        let first_index = self.shared.state.read().catalog.find_first_index(sequence);
+        if first_index.is_some() {
+            return Ok(SegmentName { sequence, first_index });
+        }
+        // The catalog lacks the active segment, and those whose entries were all replaced.
+        let mut names = SegmentName::list_all(&*self.shared.disk)?.into_iter();
+        Ok(names.find(|name| name.sequence == sequence).unwrap_or(SegmentName { sequence, first_index }))
     }
 
     pub(super) fn get_state(&self) -> &RwLock<DurableState> {

@@ -60,6 +60,12 @@ fn encode_record(tag: u8, parts: &[&[u8]], stream: &mut Vec<u8>) {
     parts.iter().for_each(|part| stream.extend_from_slice(part));
 }
 
+/// Returns the size of the first record of `stream`, if its prefix is complete.
+pub(super) fn get_record_size(stream: &[u8]) -> Option<u64> {
+    let body_size = u32::from_le_bytes(get_array(stream.get(..PREFIX_SIZE)?, 1));
+    Some(PREFIX_SIZE as u64 + u64::from(body_size))
+}
+
 /// Removes the first record from `stream`. An entry shares its buffer.
 pub(super) fn decode_record(stream: &mut Bytes) -> Result<Record, DecodeError> {
     let prefix = stream.get(..PREFIX_SIZE).ok_or(DecodeError::Incomplete)?;

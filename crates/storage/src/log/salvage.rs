@@ -1,0 +1,331 @@
+//! Finds every entry that is still intact in a damaged log. It changes no file.
+//!
+//! Unreadable bytes are a *gap* in a segment's stream. Parsing resumes at the next offset that is
+//! known to start a record: the durable offset of a later sector, a span of the seal, or the end
+//! of the record whose prefix precedes the gap. Bytes are never searched for something that looks
+//! like a record, because clients choose the payloads.
+//!
+//! A gap may have replaced entries before it. Those are kept only if they were committed, or have
+//! the term of the first entry after the gap, so that one leader's log contains both.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zledger_consensus::{Entry, HardState};
+
+use super::layout::MAX_SPAN_SIZE;
+use super::record::{Record, decode_record, get_record_size};
+use super::sector::{PAYLOAD_SIZE, decode_sector, get_file_offset, get_sector_index};
+use super::segment::{Segment, SegmentName};
+use crate::disk::SECTOR_SIZE;
+use crate::format::StoredFile;
+use crate::{Disk, File};
+
+/// Sectors per read. A read error makes only these unreadable.
+const READ_SECTOR_COUNT: usize = 64;
+
+/// The intact entries of a log. They all belong to one state that the log had.
+#[derive(Debug)]
+pub struct Salvage {
+    pub(super) disk: Arc<dyn Disk>,
+    /// The sequence number and the current file name of each segment.
+    pub(super) segments: Vec<(u64, String)>,
+    /// The number of leading segments that are sealed and intact.
+    pub(super) intact_count: usize,
+    /// The first index for which those segments have no current entry.
+    pub(super) first_copied_index: u64,
+    /// Ascending by index.
+    runs: Vec<Run>,
+    hard_state: HardState,
+    position: StreamPosition,
+    is_damaged: bool,
+}
+
+/// Consecutive entries of one term in one range of a segment's stream.
+#[derive(Debug)]
+struct Run {
+    indexes: Range<u64>,
+    term: u64,
+    segment_index: usize,
+    bytes: Range<u64>,
+}
+
+/// What was parsed since the last gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StreamPosition {
+    /// No entry, so the last index is unknown. The value is the commit index before the gap.
+    AfterGap(u64),
+    /// An entry but no hard state.
+    AfterEntry,
+    /// Both, or there was no gap.
+    Complete,
+}
+
+/// How a segment's stream ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StreamEnd {
+    Seal,
+    /// Nothing was written after it.
+    Unwritten,
+    Gap,
+}
+
+impl Salvage {
+    /// Reads every sector of the log in `disk`, after undoing any unfinished repair.
+    pub fn scan(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        super::repair::undo_unfinished_repair(&*disk)?;
+        let names = SegmentName::list_all(&*disk)?;
+        let mut salvage = Self {
+            disk,
+            segments: Vec::new(),
+            intact_count: 0,
+            first_copied_index: 1,
+            runs: Vec::new(),
+            hard_state: HardState::default(),
+            position: StreamPosition::Complete,
+            is_damaged: false,
+        };
+        let (mut end, mut next_sequence) = (StreamEnd::Seal, 0);
+        for name in names {
+            let stream = DamagedStream::read(&*salvage.disk, name)?;
+            let is_successor = name.sequence == next_sequence;
+            let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
+            next_sequence = name.sequence + 1;
+            salvage.segments.push((name.sequence, name.to_string()));
+            salvage.is_damaged |= stream.has_damage || !is_successor;
+            if is_spare {
+                continue;
+            }
+            if end != StreamEnd::Seal || !is_successor {
+                salvage.record_gap();
+            }
+            end = salvage.parse_stream(&stream, name);
+            if !salvage.is_damaged && end == StreamEnd::Seal && name.first_index.is_some() {
+                salvage.intact_count = salvage.segments.len();
+                salvage.first_copied_index = salvage.get_last_index() + 1;
+            }
+        }
+        // A segment is sealed only after its successor exists.
+        if end != StreamEnd::Unwritten {
+            salvage.record_gap();
+        }
+        Ok(salvage)
+    }
+
+    /// Returns whether any file of the log is corrupt or missing.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// Returns whether the last entries or the last vote may be lost. Otherwise, filling in the
+    /// missing entries restores everything that the replica acknowledged.
+    pub fn has_lost_tail(&self) -> bool {
+        self.position != StreamPosition::Complete
+    }
+
+    /// Returns the last readable hard state.
+    pub fn get_hard_state(&self) -> HardState {
+        self.hard_state
+    }
+
+    /// Returns the index of the last intact entry, or 0.
+    pub fn get_last_index(&self) -> u64 {
+        self.runs.last().map_or(0, |run| run.indexes.end - 1)
+    }
+
+    /// Returns the index and the term of the first intact entry at or after `index`.
+    pub fn find_intact_entry(&self, index: u64) -> Option<(u64, u64)> {
+        self.list_runs_from(index).first().map(|run| (run.indexes.start.max(index), run.term))
+    }
+
+    /// Returns intact entries from `indexes.start` on, until one is missing or they have about
+    /// `max_bytes`.
+    pub fn read_entries(&self, indexes: Range<u64>, max_bytes: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for run in self.list_runs_from(indexes.start) {
+            let next_index = indexes.start + entries.len() as u64;
+            let selected = next_index..run.indexes.end.min(indexes.end);
+            if run.indexes.start > next_index || selected.is_empty() || byte_count > max_bytes {
+                break;
+            }
+            let (sequence, name) = &self.segments[run.segment_index];
+            let file = StoredFile::open_unverified(&*self.disk, name)?;
+            let segment = Segment { sequence: *sequence, file };
+            let mut stream = Bytes::from(segment.read_stream(run.bytes.clone())?);
+            byte_count += stream.len() as u64;
+            while let Ok(record) = decode_record(&mut stream) {
+                match record {
+                    Record::Entry(entry) if selected.contains(&entry.index) => entries.push(entry),
+                    _ => {}
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    fn list_runs_from(&self, index: u64) -> &[Run] {
+        &self.runs[self.runs.partition_point(|run| run.indexes.end <= index)..]
+    }
+
+    fn parse_stream(&mut self, stream: &DamagedStream, name: SegmentName) -> StreamEnd {
+        let is_sealed = name.first_index.is_some();
+        let durable_offset = stream.boundaries.last().copied().unwrap_or(0);
+        let mut start = 0;
+        loop {
+            let (mut bytes, is_unwritten_after) = stream.get_intact_bytes(start);
+            let end = start + bytes.len() as u64;
+            let mut record_end = None;
+            while let Some(size) = get_record_size(&bytes) {
+                match decode_record(&mut bytes) {
+                    Ok(Record::Entry(entry)) => self.add_entry(&entry, start..start + size),
+                    Ok(Record::Commit(hard_state)) => self.set_hard_state(hard_state),
+                    Ok(Record::Seal(hard_state, _)) => {
+                        self.set_hard_state(hard_state);
+                        return StreamEnd::Seal;
+                    }
+                    Err(_) => {
+                        record_end = Some(start + size);
+                        break;
+                    }
+                }
+                start += size;
+            }
+            // A torn batch is not resumed, because its gaps were never written.
+            let record_end = record_end.filter(|&offset| is_sealed || offset <= durable_offset);
+            match record_end.or_else(|| stream.boundaries.range(end + 1..).next().copied()) {
+                Some(boundary) => start = boundary,
+                None if is_unwritten_after && !is_sealed => return StreamEnd::Unwritten,
+                None => return StreamEnd::Gap,
+            }
+            self.record_gap();
+        }
+    }
+
+    fn record_gap(&mut self) {
+        self.is_damaged = true;
+        if !matches!(self.position, StreamPosition::AfterGap(_)) {
+            self.position = StreamPosition::AfterGap(self.hard_state.commit_index);
+        }
+    }
+
+    fn set_hard_state(&mut self, hard_state: HardState) {
+        match self.position {
+            // This commit index may cover entries in the gap that replaced the known ones.
+            StreamPosition::AfterGap(commit_index) => {
+                self.hard_state = HardState { commit_index, ..hard_state };
+            }
+            _ => (self.hard_state, self.position) = (hard_state, StreamPosition::Complete),
+        }
+    }
+
+    fn add_entry(&mut self, entry: &Entry, bytes: Range<u64>) {
+        self.remove_entries_from(entry.index);
+        if let StreamPosition::AfterGap(commit_index) = self.position {
+            self.position = StreamPosition::AfterEntry;
+            if self.runs.last().is_some_and(|run| run.term != entry.term) {
+                self.remove_entries_from(commit_index + 1);
+            }
+        }
+        let segment_index = self.segments.len() - 1;
+        match self.runs.last_mut() {
+            Some(run)
+                if (run.indexes.end, run.term, run.segment_index, run.bytes.end)
+                    == (entry.index, entry.term, segment_index, bytes.start)
+                    && bytes.end - run.bytes.start <= MAX_SPAN_SIZE =>
+            {
+                (run.indexes.end, run.bytes.end) = (entry.index + 1, bytes.end);
+            }
+            _ => {
+                let indexes = entry.index..entry.index + 1;
+                self.runs.push(Run { indexes, term: entry.term, segment_index, bytes });
+            }
+        }
+    }
+
+    fn remove_entries_from(&mut self, index: u64) {
+        self.first_copied_index = self.first_copied_index.min(index);
+        while self.runs.pop_if(|run| run.indexes.start >= index).is_some() {}
+        if let Some(run) = self.runs.last_mut() {
+            run.indexes.end = run.indexes.end.min(index);
+        }
+    }
+}
+
+/// A segment's stream, with zeros for the sectors that hold no valid data.
+struct DamagedStream {
+    bytes: Bytes,
+    /// The payload length of each sector: 0 if it is unwritten, and `None` if it is corrupt.
+    payload_lengths: Vec<Option<usize>>,
+    /// Durable stream offsets at which a record starts. Empty if no sector is valid.
+    boundaries: BTreeSet<u64>,
+    has_valid_length: bool,
+    has_damage: bool,
+}
+
+impl DamagedStream {
+    fn read(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
+        let segment = accept_corruption(Segment::open(disk, name))?;
+        let mut boundaries = BTreeSet::new();
+        let mut has_damage = segment.is_none();
+        if let Some(segment) = segment.as_ref().filter(|_| name.first_index.is_some()) {
+            match accept_corruption(segment.read_seal())? {
+                Some((_, layout)) => boundaries.extend(layout.list_span_offsets()),
+                None => has_damage = true,
+            }
+        }
+        let (mut bytes, mut payload_lengths) = (Vec::new(), Vec::new());
+        visit_sectors(&*disk.open(&name.to_string())?, |index, sector| {
+            let decoded = sector.and_then(|sector| decode_sector(name.sequence, index, sector));
+            let is_zero = || sector == Some(&[0; SECTOR_SIZE]);
+            let payload = decoded.as_ref().map(|decoded| decoded.payload);
+            payload_lengths.push(payload.map(<[u8]>::len).or_else(|| is_zero().then_some(0)));
+            bytes.extend_from_slice(payload.unwrap_or_default());
+            bytes.resize(payload_lengths.len() * PAYLOAD_SIZE, 0);
+            boundaries.extend(decoded.map(|decoded| decoded.durable_offset));
+        })?;
+        has_damage |= payload_lengths.contains(&None);
+        let (bytes, has_valid_length) = (bytes.into(), segment.is_some());
+        Ok(Self { bytes, payload_lengths, boundaries, has_valid_length, has_damage })
+    }
+
+    /// Returns the readable bytes from `start`, and whether the stream was unwritten after them.
+    fn get_intact_bytes(&self, start: u64) -> (Bytes, bool) {
+        let mut index = get_sector_index(start) as usize;
+        while self.payload_lengths.get(index) == Some(&Some(PAYLOAD_SIZE)) {
+            index += 1;
+        }
+        let (length, is_unwritten_after) = match self.payload_lengths.get(index) {
+            Some(length) => (length.unwrap_or(0), length.is_some()),
+            None => (0, self.has_valid_length),
+        };
+        let range = start as usize..index * PAYLOAD_SIZE + length;
+        match self.bytes.get(range) {
+            Some(bytes) => (self.bytes.slice_ref(bytes), is_unwritten_after),
+            None => (Bytes::new(), false),
+        }
+    }
+}
+
+/// Calls `visit` with the index of each whole sector, and its bytes if the device can read them.
+fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&[u8]>)) -> io::Result<()> {
+    let sector_count = (file.get_length()? / SECTOR_SIZE as u64).saturating_sub(1);
+    let mut buffer = vec![0; READ_SECTOR_COUNT * SECTOR_SIZE];
+    for first_index in (0..sector_count).step_by(READ_SECTOR_COUNT) {
+        buffer.truncate((sector_count - first_index) as usize * SECTOR_SIZE);
+        let result = accept_corruption(file.read_at(get_file_offset(first_index), &mut buffer))?;
+        for (sector, index) in buffer.chunks_exact(SECTOR_SIZE).zip(first_index..) {
+            visit(index, result.map(|()| sector));
+        }
+    }
+    Ok(())
+}
+
+fn accept_corruption<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => result.map(Some),
+    }
+}
