@@ -24,7 +24,7 @@ pub use checkpoint::{ChannelReport, Checkpoint, Head, Reconciliation, Tally, Tot
 pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
 pub use problem::{Problem, ProblemCode};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
-pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status};
+pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status, Storage};
 pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
 pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};
 pub use uuid::Uuid;

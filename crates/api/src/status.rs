@@ -38,6 +38,25 @@ pub struct Status {
     pub alarms: Vec<Alarm>,
     /// The link to each other region.
     pub links: BTreeMap<RegionName, Link>,
+    /// The condition of the replica's data directory.
+    pub storage: Storage,
+}
+
+/// The condition of a replica's data directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Storage {
+    /// The free space of its file system.
+    pub available_bytes: u64,
+    /// Whether new cross-region transfers are refused for lack of space.
+    pub is_low_on_space: bool,
+    /// The complete passes of the background scrub since the process started.
+    pub scrub_pass_count: u64,
+    /// How often damage was detected since the directory was formatted.
+    pub damage_count: u64,
+    /// The description of the latest damage.
+    pub last_damage: Option<String>,
+    /// The finding that keeps the replica out of its region until its directory is replaced.
+    pub quarantine: Option<String>,
 }
 
 /// A replica's role in regional consensus.

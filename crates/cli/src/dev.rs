@@ -44,6 +44,8 @@ enum Command {
     SaveDisk(ReplicaArguments),
     /// Restart a replica with the copy that save-disk made
     RestoreDisk(ReplicaArguments),
+    /// Flip bits in a replica's log, block results and snapshot
+    CorruptDisk(ReplicaArguments),
     /// Cut a replica off from its peers but not its clients (requires `up --peer-proxies`)
     Isolate(ReplicaArguments),
     /// Reconnect an isolated replica
@@ -181,6 +183,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Resume(replica) => replica.apply_action(ReplicaAction::Resume).await,
         Command::Restart(replica) => replica.apply_action(ReplicaAction::Restart).await,
         Command::Wipe(replica) => replica.apply_action(ReplicaAction::Wipe).await,
+        Command::CorruptDisk(replica) => replica.apply_action(ReplicaAction::CorruptDisk).await,
         Command::SaveDisk(replica) => replica.apply_action(ReplicaAction::SaveDisk).await,
         Command::RestoreDisk(replica) => replica.apply_action(ReplicaAction::RestoreDisk).await,
         Command::Isolate(replica) => {

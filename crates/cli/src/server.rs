@@ -1,11 +1,14 @@
-//! `zledger server`: runs or formats one replica.
+//! `zledger server`: runs, formats or attests one replica.
 
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
+use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 use zledger_config::ServerConfig;
-use zledger_server::DiskOrigin;
+use zledger_server::{DiskOrigin, Exit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,6 +18,10 @@ pub struct Arguments {
     /// Format the empty data directory and exit
     #[arg(long, value_enum)]
     format: Option<Purpose>,
+    /// Tell the running replica that its disk holds all that it ever acknowledged, and exit. REASON
+    /// is recorded in the chain. A false statement can lose acknowledged transfers
+    #[arg(long, value_name = "REASON", conflicts_with = "format")]
+    attest_disk: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -27,6 +34,9 @@ enum Purpose {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = ServerConfig::load(&arguments.config)?;
+    if let Some(reason) = arguments.attest_disk {
+        return zledger_server::attest_disk(&config, &reason);
+    }
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
         Some(Purpose::Replacement) => {
@@ -39,9 +49,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .with_writer(std::io::stderr)
                 .init();
             abort_on_panic();
-            zledger_server::run_replica(&config)
+            match zledger_server::run_replica(&config)? {
+                Exit::Signal => Ok(()),
+                Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+            }
         }
     }
+}
+
+/// Runs the same command in place of this process, and returns only on failure. The call is on the
+/// main thread, which keeps the signal that a supervisor has requested for its own death.
+fn replace_process() -> io::Error {
+    let mut arguments = std::env::args_os();
+    // An upgrade may have removed the binary's path.
+    let path = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }
 
 /// A panic is a violated invariant, and must stop every thread in any build profile.

@@ -147,6 +147,8 @@ impl Deployment {
             worker_threads: None,
             election_timeout_ms: DEFAULT_ELECTION_TIMEOUT_MS,
             snapshot_interval: None,
+            min_available_bytes: None,
+            scrub_bytes_per_second: None,
             peers: peers.collect(),
             remote_regions: remote_regions.collect(),
             link: self.link,

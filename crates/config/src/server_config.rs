@@ -56,6 +56,12 @@ pub struct ServerConfig {
     /// value shortens a restart and writes more to disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot_interval: Option<u64>,
+    /// The free disk space below which new cross-region transfers are refused, if not 1 GiB.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_available_bytes: Option<u64>,
+    /// The read bandwidth of the background scrub, if not 2 MiB/s. 0 turns it off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_bytes_per_second: Option<u64>,
     /// Every replica of this region in index order, this one included.
     pub peers: Vec<PeerConfig>,
     /// Every other region.

@@ -44,13 +44,19 @@ pub struct RejoinConfig {
     pub disk: DiskOrigin,
 }
 
-/// Why a data directory was formatted. It is the same at every start of that directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What is known about a data directory, apart from the marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DiskOrigin {
     /// It was formatted when the group was created.
     Existing,
     /// It was formatted empty for a member of an existing group.
     Replaced,
+    /// It lost writes, and the member was not proven since. The caller stores this when a member
+    /// starts as [`Trust::Behind`](crate::Trust::Behind), because a reboot erases the marker.
+    RolledBack,
+    /// It was formatted for a new group while a marker existed, which may be of an earlier group or
+    /// of this one. The member is behind, unless every other member is still in term 0.
+    Reformatted,
 }
 
 /// The durable state that a member starts from.

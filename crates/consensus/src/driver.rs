@@ -48,6 +48,8 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     presence: Presence,
+    /// One bit for each member that announced term 0 to this incarnation.
+    unused_members: u16,
     /// The durable index as of the last output, which the stored marker covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
@@ -82,12 +84,14 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             presence: Presence::default(),
+            unused_members: 0,
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
             catch_up_bytes_per_tick: DEFAULT_CATCH_UP_BYTES_PER_TICK,
             config,
         };
+        consensus.handle_announcement(consensus.config.member, consensus.raft.term);
         if consensus.config.member_count == 1 {
             consensus.start_campaign();
         }
@@ -139,7 +143,7 @@ impl<L: LogSource> Consensus<L> {
             Body::ReadReply { reader_incarnation, read_id, index } => {
                 self.handle_read_reply(reader_incarnation, read_id, index);
             }
-            Body::Announcement => {}
+            Body::Announcement => self.handle_announcement(from, term),
         }
     }
 
@@ -220,6 +224,11 @@ impl<L: LogSource> Consensus<L> {
             is_proven: self.rejoin.is_proven(),
             rejoin_wait: self.get_rejoin_wait(),
         }
+    }
+
+    /// Returns how far this member's disk can be relied on.
+    pub fn get_trust(&self) -> Trust {
+        self.rejoin.get_trust()
     }
 
     fn get_leader(&self) -> Option<u8> {

@@ -28,7 +28,7 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. Creating a new group must delete any marker of an earlier one.
+/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Marker {
     version: u8,
@@ -188,7 +188,12 @@ fn assess_disk(
     recovered: &Recovered,
     log: &impl LogSource,
 ) -> io::Result<Trust> {
-    if config.disk == DiskOrigin::Replaced && recovered.hard_state.commit_index == 0 {
+    let is_behind = match config.disk {
+        DiskOrigin::Existing => false,
+        DiskOrigin::Replaced => recovered.hard_state.commit_index == 0,
+        DiskOrigin::RolledBack | DiskOrigin::Reformatted => true,
+    };
+    if is_behind {
         return Ok(Trust::Behind);
     }
     Ok(match config.marker.filter(|marker| marker.version == MARKER_VERSION) {

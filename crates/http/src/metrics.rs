@@ -81,6 +81,19 @@ fn register_replica_gauges(registry: &mut Registry, status: &Status) {
         ("checkpoint", "Latest checkpoint", status.checkpoint),
         ("readable_checkpoint", "Checkpoint of remote reads", status.readable_checkpoint),
         ("alarms", "Active alarms", status.alarms.len() as u64),
+        ("disk_available_bytes", "Free disk space", status.storage.available_bytes),
+        (
+            "disk_low",
+            "1 if free disk space is below the limit",
+            status.storage.is_low_on_space.into(),
+        ),
+        ("scrub_passes", "Complete passes of the scrub", status.storage.scrub_pass_count),
+        ("storage_damages", "Detections of damaged files", status.storage.damage_count),
+        (
+            "quarantined",
+            "1 if the replica is quarantined",
+            status.storage.quarantine.is_some().into(),
+        ),
     ];
     for (name, help, value) in gauges {
         let gauge = Gauge::<u64, AtomicU64>::default();

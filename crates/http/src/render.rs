@@ -161,6 +161,12 @@ impl Renderer {
             kind: alarm.kind.as_str().into(),
             evidence: Some(BASE64_STANDARD.encode(alarm.encode())),
         };
+        let storage = status.storage;
+        let own_alarm = storage.quarantine.as_ref().map(|quarantine| api::Alarm {
+            region: self.get_name(status.region),
+            kind: quarantine.kind.as_str().into(),
+            evidence: Default::default(),
+        });
         let links = status.links.iter().map(|link| (self.get_name(link.region), render_link(link)));
         api::Status {
             region: self.get_name(status.region),
@@ -178,7 +184,15 @@ impl Renderer {
             has_background_work: status.has_background_work,
             checkpoint: status.checkpoint,
             readable_checkpoint: status.readable_checkpoint,
-            alarms: status.alarms.iter().map(render_alarm).collect(),
+            alarms: status.alarms.iter().map(render_alarm).chain(own_alarm).collect(),
+            storage: api::Storage {
+                available_bytes: storage.available_bytes,
+                is_low_on_space: storage.is_low_on_space,
+                scrub_pass_count: storage.scrub_pass_count,
+                damage_count: storage.damage_count,
+                last_damage: storage.last_damage,
+                quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
+            },
             links: links.collect(),
         }
     }

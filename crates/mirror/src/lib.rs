@@ -28,4 +28,4 @@ mod store;
 mod target;
 
 pub use mirror::{AccountScan, Mirror, MirrorConfig, MirrorOutput};
-pub use reader::MirrorReader;
+pub use reader::{MirrorCursor, MirrorReader};

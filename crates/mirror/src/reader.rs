@@ -8,6 +8,13 @@ use zledger_types::{AccountId, RemoteAccount};
 
 use crate::store::Contents;
 
+/// Where [`MirrorReader::verify_next`] continues. The default is the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MirrorCursor {
+    layer_index: usize,
+    page_index: usize,
+}
+
 /// Reads remote accounts from this replica's mirror.
 #[derive(Clone, Default)]
 pub struct MirrorReader {
@@ -32,6 +39,21 @@ impl MirrorReader {
             return Ok(Some(RemoteAccount { account: None, checkpoint: 0, as_of_ms: 0 }));
         }
         Ok(contents.read_account(id, number))
+    }
+
+    /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is
+    /// discarded and rebuilt. Merges during a pass can make it skip or repeat pages.
+    pub fn verify_next(&self, cursor: &mut MirrorCursor) -> io::Result<Option<u64>> {
+        let contents = self.contents.read().clone();
+        let Some(layer) = contents.layers.iter().flatten().nth(cursor.layer_index) else {
+            return Ok(None);
+        };
+        let Some(page) = layer.runs.iter().flatten().nth(cursor.page_index) else {
+            *cursor = MirrorCursor { layer_index: cursor.layer_index + 1, page_index: 0 };
+            return Ok(Some(0));
+        };
+        cursor.page_index += 1;
+        layer.verify_page(page).inspect_err(|error| layer.mark_damaged(error)).map(Some)
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

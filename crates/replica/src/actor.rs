@@ -10,7 +10,8 @@ use crate::{
     CallInput, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, SnapshotJob,
 };
 
-/// A state machine with one input queue. An error from either method stops the replica.
+/// A state machine with one input queue. An error from either method stops the replica: the
+/// driver passes it to [`Health::record_failure`](crate::Health::record_failure).
 pub trait Actor {
     /// The type of the queue's items.
     type Input;

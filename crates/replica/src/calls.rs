@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
+use zledger_storage::LogRepair;
 use zledger_types::{
     AccountId, BankId, CertifiedHead, EventProof, Lane, RegionId, RemoteAccount, RequestKey,
 };
@@ -18,6 +19,7 @@ use crate::fair_queue::FairQueue;
 use crate::gateway_host::RoutedMessage;
 use crate::history::{HistoryReader, Side};
 use crate::node::EXPIRY_INTERVAL_US;
+use crate::repair::{RepairHost, RepairMessage};
 use crate::{Actor, GatewayInput, PeerMessage, Ports};
 
 /// The capacity of the job queue, of which one bank in one region gets at most half.
@@ -114,6 +116,8 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
+    /// A message about a damaged log, from the replica with the index.
+    Repair(u8, RepairMessage),
     /// Runs slow work for the bank, or drops it if the bank has too much waiting.
     Run(BankId, Box<dyn FnOnce() + Send>),
 }
@@ -138,16 +142,18 @@ pub struct CallHost {
     next_expiry_us: u64,
     /// By the requesting region and the bank.
     jobs: FairQueue<(RegionId, BankId), Job>,
+    repair: RepairHost,
 }
 
 impl CallHost {
-    pub(crate) fn new(context: Arc<Context>, seed: u64) -> Self {
+    pub(crate) fn new(context: Arc<Context>, seed: u64, repair: Option<Box<LogRepair>>) -> Self {
         Self {
             context,
             pending: BTreeMap::new(),
             next_id: seed >> 1,
             next_expiry_us: 0,
             jobs: FairQueue::new(MAX_JOB_COUNT),
+            repair: RepairHost::new(repair),
         }
     }
 
@@ -179,6 +185,7 @@ impl CallHost {
     fn answer_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
         let result = call.answer(&self.context).unwrap_or_else(|error| {
             tracing::error!(%error, ?call, "cannot answer a call");
+            self.context.health.record_read_error(&error);
             CallResult::Unavailable
         });
         self.send_result(caller, id, result, ports);
@@ -218,6 +225,9 @@ impl Actor for CallHost {
                 _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
                 return Ok(());
             }
+            CallInput::Repair(from, message) => {
+                return self.repair.handle_message(from, message, &self.context, ports);
+            }
             CallInput::Start { to, call, timeout_us, reply } => {
                 let (id, deadline_us) = (self.next_id, ports.now().monotonic_us + timeout_us);
                 self.next_id += 1;
@@ -246,6 +256,7 @@ impl Actor for CallHost {
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
-        Ok(if self.jobs.is_empty() { expiry_us } else { Some(now_us) })
+        let wake_time_us = self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
     }
 }

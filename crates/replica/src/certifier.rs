@@ -1,5 +1,5 @@
 //! Head certification: each replica signs the head that it computed, and the leader collects a
-//! majority. A replica that disagrees with a majority stops.
+//! majority. A replica that disagrees with a majority is quarantined.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +7,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Cut, Genesis, Hash, Head, ReplicaSignature, Signer};
+use zledger_types::{
+    CertifiedHead, Cut, Genesis, Hash, Head, QuarantineKind, ReplicaSignature, Signer,
+};
+
+use crate::health::create_quarantine_error;
 
 /// The number of uncertified seals to remember: about 15 seconds under load.
 const MAX_PENDING_SEALS: usize = 1024;
@@ -57,6 +61,10 @@ pub(crate) struct Certifier {
 impl Certifier {
     pub fn new(genesis: Arc<Genesis>, signer: Arc<Signer>) -> Self {
         Self { genesis, signer, pending: BTreeMap::new(), confirmed_height: 0 }
+    }
+
+    pub fn confirmed_height(&self) -> u64 {
+        self.confirmed_height
     }
 
     /// Signs this replica's `head`. Returns the signature, and the cut if it completes a majority.
@@ -114,10 +122,13 @@ impl Certifier {
             return Ok(None);
         };
         if digest != *own_digest {
-            return Err(io::Error::other(format!(
-                "this replica's execution diverged: its head at height {height} has hash \
+            return Err(create_quarantine_error(
+                QuarantineKind::Divergence,
+                format!(
+                    "this replica's execution diverged: its head at height {height} has hash \
                  {own_digest}, but a majority certified {digest}"
-            )));
+                ),
+            ));
         }
         let cut = collected.map(|_| {
             let signatures = list_signatures(digest).collect();

@@ -1,21 +1,30 @@
 //! What all of a replica's actors can read.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
 use zledger_types::{CertifiedHead, Genesis, RegionId, Signer};
 
-use crate::Settings;
 use crate::history::History;
+use crate::{Health, Settings};
 
 /// The replica's identity, its history, and the figures that actors publish for status reports.
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,
     pub signer: Arc<Signer>,
     pub settings: Settings,
+    pub incarnation: u64,
+    pub health: Arc<Health>,
+    /// Whether the replica takes no part in its region. Its history is then empty.
+    pub is_suspended: bool,
+    pub suspension_reason: Mutex<Option<String>>,
+    /// The end of the log at the start.
+    pub recovered_height: u64,
+    /// The highest height at which this replica's head matched a certified one.
+    pub confirmed_height: AtomicU64,
     pub history: History,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
@@ -41,7 +50,13 @@ impl Context {
         self.genesis.regions()[self.region().index()].replica_keys.len() as u8
     }
 
+    /// Returns whether a certified head confirms all that was read from the disk at the start.
+    /// Until then the state may come from a rewritten log or snapshot, and answers no client.
+    pub fn is_execution_confirmed(&self) -> bool {
+        self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
+    }
+
     pub fn get_leader(&self) -> Option<u8> {
-        self.consensus_status.lock().leader
+        self.consensus_status.lock().leader.filter(|_| !self.health.has_failed())
     }
 }

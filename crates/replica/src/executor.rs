@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::Entry;
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
-use zledger_types::{LinkMode, RegionView};
+use zledger_types::{Block, Command, Control, LinkMode, RegionView};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
@@ -70,6 +70,7 @@ impl Executor {
         let block = decode_block(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
+        self.clear_recorded_attestation(&block)?;
         let changes_view = block.is_sealed || !block.commands.is_empty();
         let block = ExecutedBlock::new(block, BlockRecord { header, results }, Some(tree));
         self.weight_since_snapshot += block.get_weight() as u64;
@@ -82,6 +83,19 @@ impl Executor {
             match seal {
                 Some(seal) => self.publish_seal(seal, view, entry.term, ports),
                 None => ports.send(GatewayInput::View(view)),
+            }
+        }
+        Ok(())
+    }
+
+    fn clear_recorded_attestation(&self, block: &Block) -> io::Result<()> {
+        for command in &block.commands {
+            if let Command::Control(Control::RecordAttestation(recorded)) = command {
+                self.context.health.update(|identity| {
+                    identity
+                        .unrecorded_attestation
+                        .take_if(|attestation| *attestation == **recorded);
+                })?;
             }
         }
         Ok(())
@@ -102,6 +116,7 @@ impl Executor {
             && !self.context.is_writing_snapshot.swap(true, Ordering::Relaxed)
         {
             self.weight_since_snapshot = 0;
+            self.context.health.needs_snapshot.store(false, Ordering::Relaxed);
             ports.send(SnapshotJob::capture(&mut self.ledger, &self.context.history, term));
         }
     }
@@ -113,7 +128,11 @@ impl Executor {
             base * u64::from(self.context.replica()) / u64::from(self.context.replica_count());
         let is_draining = view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling);
         let factor = if is_draining { MAX_SNAPSHOT_DELAY_FACTOR } else { 1 };
-        self.weight_since_snapshot >= factor * base + stagger
+        let health = &self.context.health;
+        let is_due = self.weight_since_snapshot >= factor * base + stagger
+            || health.needs_snapshot.load(Ordering::Relaxed);
+        // A snapshot needs its space before the previous one is removed.
+        is_due && !health.is_low_on_space()
     }
 
     /// Handles the deferred inputs, unless the id index has no room for more keys.

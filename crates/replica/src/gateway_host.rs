@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -224,6 +225,7 @@ impl Actor for GatewayHost {
                 }
             }
         }
+        self.context.confirmed_height.store(self.certifier.confirmed_height(), Ordering::Relaxed);
         Ok(())
     }
 

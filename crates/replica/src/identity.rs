@@ -1,25 +1,43 @@
-//! The file that binds a data directory to one replica of one ledger.
+//! The record that binds a data directory to one replica of one ledger, and holds what is known
+//! about the directory's condition.
+//!
+//! It is stored twice, so that damage to one copy costs the replica nothing. The copies have a
+//! fixed size and are overwritten one after the other, which also works on a full disk.
 
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::DiskOrigin;
+use zledger_merkle::hash_leaf;
 use zledger_storage::{Disk, Log};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, RegionId, Signer};
+use zledger_types::{DiskAttestation, Hash, Quarantine, RegionId, Signer};
 
-const FILE_NAME: &str = "identity";
+const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
+/// The encoding's length (2), the encoding, zeros, and the hash of all that (32).
+const FILE_SIZE: usize = 2048;
 
-/// Stored with its own hash appended.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     ledger: Hash,
     region: RegionId,
     replica: u8,
-    is_replacement: bool,
     /// Keys the hash of the id index, so that no client can choose colliding ids.
     pub index_secret: [u8; 16],
+    /// Whether the directory was formatted for a new cluster, and not opened since.
+    pub is_unused: bool,
+    /// Returns to `Existing` when the replica is proven.
+    pub origin: DiskOrigin,
+    /// Whether damage was detected, and the next start must locate and repair it.
+    pub is_damaged: bool,
+    /// Whether the derived files must be discarded, even if they appear intact.
+    pub needs_rebuild: bool,
+    pub damage_count: u64,
+    pub last_damage: Option<String>,
+    pub quarantine: Option<Quarantine>,
+    /// An attestation that took effect and is not yet in the chain.
+    pub unrecorded_attestation: Option<DiskAttestation>,
 }
 
 impl Format for Identity {
@@ -40,26 +58,35 @@ pub fn format_directory(
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
     }
     Log::format(disk)?;
-    let Signer { ledger, region, replica, .. } = *signer;
-    let is_replacement = origin == DiskOrigin::Replaced;
-    let identity = Identity { ledger, region, replica, is_replacement, index_secret };
-    let file = disk.create(FILE_NAME)?;
-    file.write_at(0, &[&identity.encode()[..], &identity.compute_hash().0].concat())?;
-    file.sync()?;
-    disk.sync_directory()
+    let is_unused = origin == DiskOrigin::Existing;
+    Identity { is_unused, ..Identity::new(signer, origin, index_secret) }.store(&**disk)
 }
 
 impl Identity {
-    /// Reads the file, and checks that it belongs to `signer`'s replica.
-    pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Self> {
-        let file = disk.open(FILE_NAME).map_err(|error| {
-            io::Error::new(error.kind(), format!("the data directory is not formatted: {error}"))
-        })?;
-        let mut bytes = vec![0; file.get_length()?.min(4096) as usize];
-        file.read_at(0, &mut bytes)?;
-        let identity = match bytes.split_last_chunk() {
-            Some((body, hash)) if zledger_merkle::hash_leaf(body).0 == *hash => Self::decode(body)?,
-            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "corrupt identity file")),
+    pub fn new(signer: &Signer, origin: DiskOrigin, index_secret: [u8; 16]) -> Self {
+        Self {
+            ledger: signer.ledger,
+            region: signer.region,
+            replica: signer.replica,
+            index_secret,
+            is_unused: false,
+            origin,
+            is_damaged: false,
+            needs_rebuild: false,
+            damage_count: 0,
+            last_damage: None,
+            quarantine: None,
+            unrecorded_attestation: None,
+        }
+    }
+
+    /// Reads the first intact copy, and checks that it belongs to `signer`'s replica.
+    pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Option<Self>> {
+        let first = read_copy(disk, FILE_NAMES[0]).transpose();
+        let Some(identity) =
+            first.or_else(|| read_copy(disk, FILE_NAMES[1]).transpose()).transpose()?
+        else {
+            return Ok(None);
         };
         let Self { ledger, region, replica, .. } = identity;
         if (ledger, region, replica) != (signer.ledger, signer.region, signer.replica) {
@@ -69,10 +96,56 @@ impl Identity {
                 signer.replica, signer.region, signer.ledger
             )));
         }
-        Ok(identity)
+        Ok(Some(identity))
     }
 
-    pub fn get_origin(&self) -> DiskOrigin {
-        if self.is_replacement { DiskOrigin::Replaced } else { DiskOrigin::Existing }
+    /// Returns the name of a copy that is corrupt or missing.
+    pub fn find_damaged_copy(disk: &dyn Disk) -> io::Result<Option<&'static str>> {
+        for name in FILE_NAMES {
+            if read_copy(disk, name)?.is_none() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
     }
+
+    /// Writes both copies durably. A damaged one goes first, so that one is always intact.
+    pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        let encoding = self.encode();
+        let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
+        assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
+        bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
+        bytes.extend(hash_leaf(&bytes).0);
+        let mut names = FILE_NAMES;
+        if Self::find_damaged_copy(disk)? == Some(names[1]) {
+            names.reverse();
+        }
+        for name in names {
+            let file = match disk.open(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name)?,
+                result => result?,
+            };
+            file.write_at(0, &bytes)?;
+            file.sync()?;
+            disk.sync_directory()?;
+        }
+        Ok(())
+    }
+}
+
+fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+
+    let mut bytes = [0; FILE_SIZE];
+    match disk.open(name).and_then(|file| file.read_at(0, &mut bytes)) {
+        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof | InvalidData) => {
+            return Ok(None);
+        }
+        result => result?,
+    }
+    let (body, hash) = bytes.split_at(FILE_SIZE - size_of::<Hash>());
+    let length = usize::from(u16::from_le_bytes([body[0], body[1]]));
+    let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
+    // An intact copy of another format version is not damage, and must not be replaced.
+    encoding.map(Identity::decode).transpose().map_err(io::Error::other)
 }

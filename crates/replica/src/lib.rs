@@ -11,7 +11,7 @@
 //!          Executor -> History -> Service     execution, then the answer
 //!             |
 //!          GatewayHost, MirrorHost            other regions
-//!          Maintenance                        snapshots and indexes
+//!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
 mod actor;
@@ -21,6 +21,7 @@ mod context;
 mod executor;
 mod fair_queue;
 mod gateway_host;
+mod health;
 mod history;
 mod identity;
 mod log_host;
@@ -28,7 +29,10 @@ mod maintenance;
 mod message;
 mod mirror_host;
 mod node;
+mod recovery;
+mod repair;
 mod replica;
+mod scrub;
 mod service;
 mod settings;
 mod shedding;
@@ -37,6 +41,7 @@ pub use actor::{Actor, Effect, Ports, WanCommand};
 pub use calls::{CallHost, CallInput};
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_host::{GatewayHost, GatewayInput, WanInput};
+pub use health::{Health, Recovery};
 pub use identity::format_directory;
 pub use log_host::{LogHost, Preallocation};
 pub use maintenance::{Maintenance, SnapshotJob};

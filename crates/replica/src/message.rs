@@ -7,6 +7,7 @@ use zledger_types::encoding::{Format, Tag};
 use crate::calls::CallMessage;
 use crate::certifier::SealMessage;
 use crate::node::NodeMessage;
+use crate::repair::RepairMessage;
 use crate::{CallInput, Effect, GatewayInput, MirrorInput, NodeInput};
 
 /// A message from an actor to the same actor on another replica.
@@ -20,6 +21,8 @@ pub enum PeerMessage {
     Mirror(Bytes),
     /// Reads that another replica must answer.
     Call(Box<CallMessage>),
+    /// Entries for a damaged log.
+    Repair(RepairMessage),
 }
 
 impl Format for PeerMessage {
@@ -33,6 +36,7 @@ impl PeerMessage {
             Self::Node(message) => NodeInput::Message(from, message).into(),
             Self::Seal(message) => GatewayInput::Seal(message).into(),
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
+            Self::Repair(message) => CallInput::Repair(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
         }
     }

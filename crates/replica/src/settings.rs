@@ -20,6 +20,12 @@ pub struct Settings {
     pub block_cache_weight: usize,
     /// The disk bandwidth of snapshots and index merges.
     pub background_bytes_per_second: u64,
+    /// The read bandwidth of the scrub. 0 turns it off.
+    pub scrub_bytes_per_second: u64,
+    /// The time between the end of one pass of the scrub and the start of the next.
+    pub scrub_pause_ms: u64,
+    /// With less free disk space, new cross-region transfers are refused and snapshots postponed.
+    pub min_available_bytes: u64,
     /// The sizes of log segments.
     pub log: LogOptions,
     /// The sizes of the id index's memtables and caches.
@@ -36,6 +42,9 @@ impl Default for Settings {
             snapshot_interval: 4_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 16 << 20,
+            scrub_bytes_per_second: 2 << 20,
+            scrub_pause_ms: 10_000,
+            min_available_bytes: 1 << 30,
             log: LogOptions::default(),
             index: IndexOptions::default(),
         }

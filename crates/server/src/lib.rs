@@ -4,6 +4,7 @@
 //! the connections between replicas, so that a consensus message crosses no thread boundary. A
 //! shared runtime serves the HTTP API and the links to other regions.
 
+mod attestation;
 mod backend;
 mod marker;
 mod peers;
@@ -13,6 +14,7 @@ mod threads;
 mod wan;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::net::TcpListener;
@@ -20,14 +22,32 @@ use tokio::signal::unix::{SignalKind, signal};
 use zledger_config::{ServerConfig, identify_client};
 use zledger_http::ServeOptions;
 pub use zledger_replica::DiskOrigin;
-use zledger_replica::{Replica, ReplicaConfig, Settings};
+use zledger_replica::{Recovery, Replica, ReplicaConfig, Settings};
 use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, PublicKey, Signer};
 
+pub use crate::attestation::attest_disk;
 use crate::backend::ServiceBackend;
 use crate::marker::MarkerFile;
 use crate::peers::PeerNetwork;
 use crate::ports::ServerPorts;
+use crate::threads::Failure;
+
+/// Bounds the rate of restarts if a failure repeats.
+const RESTART_DELAY: Duration = Duration::from_millis(100);
+/// A replica whose disk was full restarts once this much is free: room for a few log segments.
+const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
+/// It also restarts after this many delays, because a start frees unfinished and unlinked files.
+const MAX_RESTART_DELAY_COUNT: u32 = 100;
+
+/// Why [`run_replica`] returned. Its threads keep running until the process ends or is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// SIGINT or SIGTERM.
+    Signal,
+    /// The caller must replace the process with a new one, which recovers from a storage failure.
+    Restart,
+}
 
 /// Prepares the empty data directory of `config`, and creates it if it is missing.
 pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Result<()> {
@@ -38,10 +58,12 @@ pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Re
         .with_context(|| format!("cannot format {directory:?}"))
 }
 
-/// Runs the replica of `config` until SIGINT or SIGTERM. A failure after the start, such as a
-/// failed sync, ends the process.
-pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
+/// Runs the replica of `config` until a signal or a failure. A failure from which no restart
+/// recovers, such as a failed sync, is an error.
+pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let (genesis, signer) = load_identity(config)?;
+    // A missing directory then gets the same instructions as an empty one.
+    _ = std::fs::create_dir(&config.data_directory);
     let disk = open_disk(config)?;
     let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &signer)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -60,16 +82,41 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
         election_timeout_ms: config.election_timeout_ms,
         link: config.link,
         snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
+        min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),
+        scrub_bytes_per_second: config
+            .scrub_bytes_per_second
+            .unwrap_or(defaults.scrub_bytes_per_second),
         ..defaults
     };
     let incarnation = rand::random();
-    let replica_config =
-        ReplicaConfig { genesis: genesis.clone(), signer, settings, disk, marker, incarnation };
-    let replica = Replica::open(replica_config, ports.clone())
-        .with_context(|| format!("cannot open {:?}", config.data_directory))?;
+    let replica_config = ReplicaConfig {
+        genesis: genesis.clone(),
+        signer: signer.clone(),
+        settings,
+        disk: disk.clone(),
+        marker,
+        incarnation,
+    };
+    let replica = match Replica::open(replica_config, ports.clone()) {
+        Ok(replica) => replica,
+        Err(error) => {
+            let recovery = Recovery::choose(&error);
+            let error = anyhow::Error::new(error)
+                .context(format!("cannot open {:?}", config.data_directory));
+            // A start repairs whatever damage it can, so another one helps only with more space.
+            let recovery = if recovery == Recovery::Reopen { Recovery::Stop } else { recovery };
+            return runtime.block_on(prepare_restart((recovery, error), &*disk));
+        }
+    };
     let peer_listener = std::net::TcpListener::bind(config.peer_address)
         .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
-    let service = threads::start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
+    let (service, mut failures) =
+        threads::start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
+    if let Err(error) =
+        attestation::start_listener(&config.runtime_directory, &signer, service.clone())
+    {
+        tracing::warn!(%error, "cannot listen for attestations in runtime_directory");
+    }
 
     let options = ServeOptions {
         tls: config.load_server_tls()?,
@@ -83,14 +130,33 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::spawn(zledger_http::serve(listener, options, Arc::new(ServiceBackend(service))));
         tracing::info!(%config.api_address, "serving");
+        let wait_for_failure = async {
+            prepare_restart(failures.recv().await.context("every thread ended")?, &*disk).await
+        };
         tokio::select! {
-            _ = terminate.recv() => Ok(()),
-            interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
+            result = wait_for_failure => result,
+            _ = terminate.recv() => Ok(Exit::Signal),
+            interrupt = tokio::signal::ctrl_c() => Ok(interrupt.map(|()| Exit::Signal)?),
         }
     });
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
     result
+}
+
+/// Returns once a restart can recover from `error`.
+async fn prepare_restart((recovery, error): Failure, disk: &dyn Disk) -> anyhow::Result<Exit> {
+    if recovery == Recovery::Stop {
+        return Err(error);
+    }
+    tracing::warn!(?recovery, "the replica restarts: {error:#}");
+    for _ in 0..MAX_RESTART_DELAY_COUNT {
+        tokio::time::sleep(RESTART_DELAY).await;
+        if recovery == Recovery::Reopen || disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES {
+            break;
+        }
+    }
+    Ok(Exit::Restart)
 }
 
 fn open_disk(config: &ServerConfig) -> anyhow::Result<Arc<dyn Disk>> {

@@ -3,11 +3,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::Receiver;
-use tokio::sync::mpsc::UnboundedReceiver;
-use zledger_replica::{Actor, Node, NodeInput, Replica, Service};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use zledger_replica::{Actor, Health, Node, NodeInput, Recovery, Replica, Service};
 
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
@@ -16,62 +17,79 @@ use crate::queue::Queued;
 /// The most inputs that an actor handles between two polls.
 const MAX_INPUT_BATCH: usize = 1024;
 
-/// Starts the threads, and returns the service in front of them.
+/// The error that ended a thread, and what to do about it.
+pub(crate) type Failure = (Recovery, anyhow::Error);
+
+/// Starts the threads, and returns the service in front of them and their failures.
 pub(crate) fn start_actors(
     replica: Replica<ServerPorts>,
     receivers: Receivers,
     peer_network: PeerNetwork,
     peer_listener: TcpListener,
     ports: &ServerPorts,
-) -> io::Result<Service<ServerPorts>> {
-    spawn_actor("log", replica.log, receivers.log, ports)?;
-    spawn_actor("preallocation", replica.preallocation, crossbeam_channel::never(), ports)?;
-    spawn_actor("executor", replica.executor, receivers.executor, ports)?;
-    spawn_actor("gateway", replica.gateway, receivers.gateway, ports)?;
-    spawn_actor("mirror", replica.mirror, receivers.mirror, ports)?;
-    spawn_actor("calls", replica.calls, receivers.calls, ports)?;
-    spawn_actor("maintenance", replica.maintenance, receivers.snapshots, ports)?;
-    let ports = ports.clone();
-    spawn_thread("node", move || {
+) -> io::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
+    let (failures, failure_receiver) = mpsc::unbounded_channel();
+    let spawner = Spawner { ports: ports.clone(), health: replica.health, failures };
+    spawner.spawn_actor("log", replica.log, receivers.log)?;
+    spawner.spawn_actor("preallocation", replica.preallocation, crossbeam_channel::never())?;
+    spawner.spawn_actor("executor", replica.executor, receivers.executor)?;
+    spawner.spawn_actor("gateway", replica.gateway, receivers.gateway)?;
+    spawner.spawn_actor("mirror", replica.mirror, receivers.mirror)?;
+    spawner.spawn_actor("calls", replica.calls, receivers.calls)?;
+    spawner.spawn_actor("maintenance", replica.maintenance, receivers.snapshots)?;
+    spawner.spawn_thread("node", move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            peer_network.start(peer_listener, &ports)?;
-            run_node(replica.node, receivers.node, &ports).await
+            peer_network.start(peer_listener, ports)?;
+            run_node(replica.node, receivers.node, ports).await
         })
     })?;
-    Ok(replica.service)
+    Ok((replica.service, failure_receiver))
 }
 
-/// The process ends when `run` fails, because a replica without one of its actors is unusable.
-fn spawn_thread(
-    name: &'static str,
-    run: impl FnOnce() -> io::Result<Infallible> + Send + 'static,
-) -> io::Result<()> {
-    let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-        let Err(error) = run();
-        tracing::error!(thread = name, %error, "the replica stops");
-        std::process::exit(1);
-    });
-    thread.map(drop)
+/// Reports the failure of any thread, because a replica without one of its actors is unusable.
+#[derive(Clone)]
+struct Spawner {
+    ports: ServerPorts,
+    health: Arc<Health>,
+    failures: UnboundedSender<Failure>,
 }
 
-fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
-    name: &'static str,
-    mut actor: A,
-    inputs: Receiver<Queued<A::Input>>,
-    ports: &ServerPorts,
-) -> io::Result<()> {
-    let ports = ports.clone();
-    spawn_thread(name, move || {
-        loop {
-            let first = match actor.poll(&ports)? {
-                Some(wake_time_us) => inputs.recv_deadline(ports.to_instant(wake_time_us)).ok(),
-                None => inputs.recv().ok(),
-            };
-            for input in first.into_iter().chain(inputs.try_iter()).take(MAX_INPUT_BATCH) {
-                actor.handle(input.into_input(), &ports)?;
+impl Spawner {
+    fn spawn_thread(
+        &self,
+        name: &'static str,
+        run: impl FnOnce(&ServerPorts) -> io::Result<Infallible> + Send + 'static,
+    ) -> io::Result<()> {
+        let Self { ports, health, failures } = self.clone();
+        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let Err(error) = run(&ports);
+            let recovery = health.record_failure(&error);
+            _ = failures.send((
+                recovery,
+                anyhow::Error::new(error).context(format!("the {name} thread stopped")),
+            ));
+        });
+        thread.map(drop)
+    }
+
+    fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
+        &self,
+        name: &'static str,
+        mut actor: A,
+        inputs: Receiver<Queued<A::Input>>,
+    ) -> io::Result<()> {
+        self.spawn_thread(name, move |ports| {
+            loop {
+                let first = match actor.poll(ports)? {
+                    Some(wake_time_us) => inputs.recv_deadline(ports.to_instant(wake_time_us)).ok(),
+                    None => inputs.recv().ok(),
+                };
+                for input in first.into_iter().chain(inputs.try_iter()).take(MAX_INPUT_BATCH) {
+                    actor.handle(input.into_input(), ports)?;
+                }
             }
-        }
-    })
+        })
+    }
 }
 
 async fn run_node(

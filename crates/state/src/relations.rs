@@ -60,6 +60,10 @@ impl Relations {
             Control::SetReadableCheckpoint(number) => {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
             }
+            Control::RecordAttestation(attestation) => {
+                (attestation.statement.region == self.region).then_some(())?;
+                attestation.verify(genesis).ok()?;
+            }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());

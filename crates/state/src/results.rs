@@ -48,7 +48,8 @@ impl BlockResults {
                 (Command::Control(control), CommandResult::Applied) => {
                     visit(Event::Control(Cow::Borrowed(control)));
                 }
-                (_, result) => assert_eq!(result, &CommandResult::Ignored),
+                // The command was ignored, or the stored block was rewritten and has another root.
+                _ => {}
             }
         }
     }

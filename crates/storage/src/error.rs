@@ -24,7 +24,9 @@ impl FailureLatch {
     pub fn check_healthy(&self) -> io::Result<()> {
         match self.0.get() {
             None => Ok(()),
-            Some((kind, cause)) => Err(io::Error::new(*kind, format!("an earlier operation failed: {cause}"))),
+            Some((kind, cause)) => {
+                Err(io::Error::new(*kind, format!("an earlier operation failed: {cause}")))
+            }
         }
     }
 

@@ -28,6 +28,8 @@ pub use derived::{ArrayFile, RecordFile, TreeFile};
 pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions};
-pub use log::{Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage};
+pub use log::{
+    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
+};
 pub use scrub::ScrubCursor;
 pub use snapshot::{SnapshotReader, SnapshotWriter};

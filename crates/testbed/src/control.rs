@@ -45,6 +45,8 @@ pub enum ReplicaAction {
     SaveDisk,
     /// Restart with the saved copy.
     RestoreDisk,
+    /// Flip stored bits, without a restart.
+    CorruptDisk,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

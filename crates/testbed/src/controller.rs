@@ -101,6 +101,12 @@ impl Controller {
         self.apply_action(replica, ReplicaAction::RestoreDisk).await
     }
 
+    /// Flips a bit in the replica's oldest log segment, block results and snapshot. A running
+    /// replica keeps running, and finds the damage with a read or its scrub.
+    pub async fn corrupt_disk(&self, replica: &ReplicaName) -> Result<()> {
+        self.apply_action(replica, ReplicaAction::CorruptDisk).await
+    }
+
     /// Blocks traffic between the replica and its peers, but not its clients. It requires
     /// [`ClusterOptions::peer_proxies`](crate::ClusterOptions::peer_proxies).
     pub async fn isolate(&self, replica: &ReplicaName, isolation: Isolation) -> Result<()> {

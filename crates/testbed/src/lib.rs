@@ -19,6 +19,7 @@
 mod cluster;
 mod control;
 mod controller;
+mod corruption;
 mod directory;
 mod disk;
 mod links;

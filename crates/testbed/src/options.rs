@@ -35,6 +35,8 @@ pub struct ClusterOptions {
     pub election_timeout_ms: Option<u64>,
     /// The replicas' [`snapshot_interval`](zledger_config::ServerConfig::snapshot_interval).
     pub snapshot_interval: Option<u64>,
+    /// The replicas' [`min_available_bytes`](zledger_config::ServerConfig::min_available_bytes).
+    pub min_available_bytes: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -55,6 +57,7 @@ impl ClusterOptions {
             worker_threads: None,
             election_timeout_ms: None,
             snapshot_interval: None,
+            min_available_bytes: None,
         }
     }
 }

@@ -79,6 +79,7 @@ impl ReplicaProcess {
             ReplicaAction::Wipe => self.wipe().await,
             ReplicaAction::SaveDisk => self.save_disk().await,
             ReplicaAction::RestoreDisk => self.restore_disk().await,
+            ReplicaAction::CorruptDisk => self.corrupt_disk().await,
         }
     }
 
@@ -178,6 +179,13 @@ impl ReplicaProcess {
         self.kill().await?;
         copy_directory(&self.paths.saved_data_directory, &self.paths.data_directory).await?;
         self.restart().await
+    }
+
+    async fn corrupt_disk(&mut self) -> Result<()> {
+        let (directory, index) = (self.paths.data_directory.clone(), self.name.index);
+        tokio::task::spawn_blocking(move || crate::corruption::corrupt_directory(&directory, index))
+            .await?
+            .with_context(|| format!("cannot corrupt {}", self.paths.data_directory.display()))
     }
 
     fn get_child(&self) -> Result<&ChildProcess> {

@@ -57,6 +57,8 @@ impl ConfigWriter<'_> {
             worker_threads: Some(options.worker_threads.unwrap_or(worker_threads)),
             election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
             snapshot_interval: options.snapshot_interval,
+            min_available_bytes: options.min_available_bytes,
+            scrub_bytes_per_second: None,
             peers: self.build_peers(region, replica).await?,
             remote_regions: self.links.list_remote_regions(region),
             link: options.link_settings,

@@ -81,6 +81,9 @@ pub enum Control {
     /// Stops the channels with a region, or all channels if it is this region. Only the first
     /// alarm about a region is kept.
     RaiseAlarm(Arc<Alarm>),
+    /// Records that an operator attested the disk of one of this region's replicas. It changes no
+    /// state, and may be recorded more than once.
+    RecordAttestation(Box<crate::DiskAttestation>),
 }
 
 /// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.

@@ -12,6 +12,7 @@ mod audit;
 mod block;
 mod channel;
 mod checkpoint;
+mod disk;
 pub mod encoding;
 mod event;
 mod genesis;
@@ -34,6 +35,10 @@ pub use audit::*;
 pub use block::*;
 pub use channel::*;
 pub use checkpoint::*;
+pub use disk::{
+    DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
+    StorageStatus,
+};
 pub use event::*;
 pub use genesis::*;
 pub use head::*;

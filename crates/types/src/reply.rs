@@ -125,6 +125,8 @@ pub struct ReplicaStatus {
     pub links: Vec<LinkStatus>,
     /// At most one for each region, which can be this region.
     pub alarms: Vec<Arc<Alarm>>,
+    /// The condition of the data directory.
+    pub storage: crate::StorageStatus,
 }
 
 /// The state of the link to one other region.

@@ -29,6 +29,7 @@ pub enum Fault {
     Wipe,
     SaveDisk,
     RestoreDisk,
+    CorruptDisk,
 }
 
 impl Fault {
@@ -39,7 +40,12 @@ impl Fault {
             Self::Resume => Some(Self::Pause),
             Self::Rejoin => Some(Self::Isolate),
             Self::RestoreDisk => Some(Self::SaveDisk),
-            Self::Kill | Self::Pause | Self::Isolate | Self::Wipe | Self::SaveDisk => None,
+            Self::Kill
+            | Self::Pause
+            | Self::Isolate
+            | Self::Wipe
+            | Self::CorruptDisk
+            | Self::SaveDisk => None,
         }
     }
 }
@@ -150,6 +156,7 @@ impl Runner {
             Fault::Resume => controller.resume(name).await,
             Fault::Rejoin => controller.rejoin(name).await,
             Fault::Wipe => controller.wipe(name).await,
+            Fault::CorruptDisk => controller.corrupt_disk(name).await,
             Fault::SaveDisk => controller.save_disk(name).await,
             Fault::RestoreDisk => controller.restore_disk(name).await,
         }
@@ -164,7 +171,7 @@ impl Runner {
             Fault::Resume => replica.state == ProcessState::Paused,
             Fault::Isolate => replica.isolation.is_none(),
             Fault::Rejoin => replica.isolation.is_some(),
-            Fault::Wipe | Fault::SaveDisk => true,
+            Fault::Wipe | Fault::CorruptDisk | Fault::SaveDisk => true,
             Fault::RestoreDisk => {
                 self.replicas.was_leader.contains_key(&(Fault::SaveDisk, replica.name.clone()))
             }

@@ -94,6 +94,9 @@ impl Runner {
                 }
                 Ok(())
             }
+            Action::CorruptDisk(selection) => {
+                self.apply_fault(Fault::CorruptDisk, selection, stage).await
+            }
             Action::SaveDisk(selection) => {
                 self.apply_fault(Fault::SaveDisk, selection, stage).await
             }

@@ -6,9 +6,6 @@ use zledger_testbed::Alteration;
 
 use super::{MAX_SECONDS, Scenario, ensure_range};
 
-/// Actions of the scenario format that this version cannot perform.
-const UNSUPPORTED_ACTIONS: [&str; 1] = ["corrupt_disk"];
-
 /// One action, optionally measured and checked.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "toml::Table")]
@@ -76,6 +73,8 @@ pub enum Action {
     SaveDisk(ReplicaSelection),
     /// Restarts replicas with their saved data directories.
     RestoreDisk(ReplicaSelection),
+    /// Flips bits in data directories.
+    CorruptDisk(ReplicaSelection),
 }
 
 /// The links that a `cut` or `heal` applies to.
@@ -210,10 +209,6 @@ impl Step {
         else {
             bail!("a step needs the string key `action`");
         };
-        ensure!(
-            !UNSUPPORTED_ACTIONS.contains(&name.as_str()),
-            "action {name:?} is not supported by this version"
-        );
 
         // The other keys of these two actions are validated against the table that they change.
         let (own_keys, changed_keys): (toml::Table, toml::Table) =
@@ -299,6 +294,7 @@ impl Action {
             | Self::Resume(selection)
             | Self::Rejoin(selection)
             | Self::Wipe(selection)
+            | Self::CorruptDisk(selection)
             | Self::SaveDisk(selection)
             | Self::RestoreDisk(selection) => selection.validate(scenario),
         }

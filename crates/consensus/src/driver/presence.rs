@@ -2,7 +2,7 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{LogSource, MAX_MEMBER_COUNT, RejoinWait};
+use crate::{DiskOrigin, LogSource, MAX_MEMBER_COUNT, RejoinWait};
 
 /// The sender and arrival tick of the latest message from each member.
 #[derive(Default)]
@@ -24,6 +24,16 @@ impl<L: LogSource> Consensus<L> {
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
             for peer in self.config.list_peers() {
                 self.send(peer, Body::Announcement);
+            }
+        }
+    }
+
+    /// If no member has left term 0, a reformatted disk cannot have forgotten a vote or an entry.
+    pub(super) fn handle_announcement(&mut self, member: u8, term: u64) {
+        if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
+            self.unused_members |= 1 << member;
+            if self.unused_members.count_ones() == u32::from(self.config.member_count) {
+                self.rejoin.mark_proven();
             }
         }
     }

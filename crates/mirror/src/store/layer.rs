@@ -66,6 +66,11 @@ impl Layer {
         Ok(PageDecoder::new(self.file.read(page.extent)?.into()))
     }
 
+    /// Returns the size of `page`, if its checksum is right.
+    pub fn verify_page(&self, page: &PageEntry) -> io::Result<u64> {
+        Ok(self.file.read(page.extent)?.len() as u64)
+    }
+
     pub fn find_account(&self, id: AccountId) -> io::Result<Option<Account>> {
         let pages = (self.runs.iter())
             .filter_map(|run| run.get(run.partition_point(|page| page.last_id < id)))

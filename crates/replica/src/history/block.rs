@@ -1,6 +1,8 @@
 //! An executed block, and the evidence that can be made from it.
 
 use std::borrow::Cow;
+use std::fmt::Display;
+use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -9,7 +11,11 @@ use zledger_consensus::Entry;
 use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::BlockResults;
 use zledger_types::encoding::{DecodeError, Format, Tag};
-use zledger_types::{Block, BlockHeader, Command, Event, Hash, Receipt, ReplicaSignature, Signer};
+use zledger_types::{
+    Block, BlockHeader, Command, Event, Hash, QuarantineKind, Receipt, ReplicaSignature, Signer,
+};
+
+use crate::health::create_quarantine_error;
 
 /// What is stored about a block besides its log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,23 +29,35 @@ impl Format for BlockRecord {
 }
 
 /// Returns the block in `entry`.
-pub(crate) fn decode_block(entry: &Entry) -> Result<Block, DecodeError> {
-    if entry.payload.is_empty() { Ok(Block::default()) } else { Block::decode(&entry.payload) }
+pub(crate) fn decode_block(entry: &Entry) -> io::Result<Block> {
+    if entry.payload.is_empty() {
+        return Ok(Block::default());
+    }
+    Block::decode(&entry.payload).map_err(|error| match error {
+        DecodeError::Version { .. } => io::Error::new(io::ErrorKind::Unsupported, error),
+        _ => report_rewritten_block(entry.index, error),
+    })
+}
+
+/// Returns the error for a block that has valid checksums but is not the one that was committed.
+pub(crate) fn report_rewritten_block(height: u64, cause: impl Display) -> io::Error {
+    let cause = format!("the stored block {height} was rewritten: {cause}");
+    create_quarantine_error(QuarantineKind::RewrittenBlock, cause)
 }
 
 #[derive(Debug)]
 pub(crate) struct ExecutedBlock {
     pub block: Block,
     pub record: BlockRecord,
-    /// Built on demand for a block that was read from disk.
-    tree: OnceLock<MemoryTree>,
+    /// Built on demand for a block that was read from disk. `None` if it has another root.
+    tree: OnceLock<Option<MemoryTree>>,
     /// Made on demand, so that only a replica that answers for the block signs it, and only once.
     signature: OnceLock<ReplicaSignature>,
 }
 
 impl ExecutedBlock {
     pub fn new(block: Block, record: BlockRecord, tree: Option<MemoryTree>) -> Self {
-        let tree = tree.map_or_else(OnceLock::new, OnceLock::from);
+        let tree = tree.map_or_else(OnceLock::new, |tree| Some(tree).into());
         Self { block, record, tree, signature: OnceLock::new() }
     }
 
@@ -78,28 +96,31 @@ impl ExecutedBlock {
         found.unwrap_or_else(|| panic!("block {} has no event {index}", self.height()))
     }
 
-    pub fn get_tree(&self) -> &MemoryTree {
-        self.tree.get_or_init(|| {
+    /// Returns the tree of the events, if it has the root in the header.
+    pub fn get_tree(&self) -> io::Result<&MemoryTree> {
+        let build_tree = || {
             let tree = self.record.results.build_tree(&self.block);
-            assert_eq!(tree.head(), self.record.header.events, "a stored block changed");
-            tree
+            (tree.head() == self.record.header.events).then_some(tree)
+        };
+        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| {
+            report_rewritten_block(self.height(), "its events do not match its header")
         })
     }
 
-    pub fn prove_events(&self, indexes: Range<u32>) -> Vec<Hash> {
+    pub fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {
         let range = indexes.start.into()..indexes.end.into();
-        let Ok(proof) = prove_range(self.get_tree(), range, self.record.header.events.size);
-        proof
+        let Ok(proof) = prove_range(self.get_tree()?, range, self.record.header.events.size);
+        Ok(proof)
     }
 
-    pub fn create_receipt(&self, indexes: Range<u32>, signer: &Signer) -> Receipt {
+    pub fn create_receipt(&self, indexes: Range<u32>, signer: &Signer) -> io::Result<Receipt> {
         let header = self.record.header;
-        Receipt {
+        Ok(Receipt {
             header,
+            proof: self.prove_events(indexes.clone())?,
             signature: *self.signature.get_or_init(|| signer.sign(header.compute_hash())),
             first_index: indexes.start,
-            events: indexes.clone().map(|index| self.get_event(index).into_owned()).collect(),
-            proof: self.prove_events(indexes),
-        }
+            events: indexes.map(|index| self.get_event(index).into_owned()).collect(),
+        })
     }
 }

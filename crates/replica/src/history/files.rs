@@ -14,6 +14,8 @@ use super::resolutions::Resolutions;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
 pub(crate) const DERIVED_PREFIX: &str = "derived-";
+/// Starts the name of every file of the id index.
+pub(crate) const INDEX_NAME: &str = "derived-ids";
 
 /// Records, each with one leaf in a Merkle tree.
 #[derive(Clone)]
@@ -57,8 +59,16 @@ pub(crate) struct FileLengths {
     peers: Vec<[u64; 3]>,
 }
 
-impl Format for FileLengths {
-    const TAG: Tag = Tag::FileLengths;
+/// The first chunk of a snapshot: what the other files must have for it to be usable.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SnapshotLayout {
+    /// The term of the last executed entry.
+    pub term: u64,
+    pub lengths: FileLengths,
+}
+
+impl Format for SnapshotLayout {
+    const TAG: Tag = Tag::SnapshotLayout;
 }
 
 /// Clones share the files.
@@ -70,6 +80,8 @@ pub(crate) struct Files {
     pub checkpoints: HashedFile,
     /// One per region. The region's own stays empty.
     pub peers: Vec<PeerFiles>,
+    /// The names of all these files.
+    pub names: Arc<[String]>,
 }
 
 impl Files {
@@ -88,11 +100,24 @@ impl Files {
                 resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
             })
         });
+        let is_own_name =
+            |name: &String| name.starts_with(DERIVED_PREFIX) && !name.starts_with(INDEX_NAME);
         Ok(Self {
             blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
             peers: peers.collect::<io::Result<_>>()?,
+            names: disk.list()?.into_iter().filter(is_own_name).collect(),
         })
+    }
+
+    pub fn list_parcel_and_checkpoint_files(&self) -> impl Iterator<Item = &HashedFile> {
+        self.peers.iter().flat_map(|peer| [&peer.holds, &peer.outcomes]).chain([&self.checkpoints])
+    }
+
+    /// Frees the space of the hold parcels before each region's index in `first_unresolved_parcels`.
+    pub fn discard_resolved_holds(&self, first_unresolved_parcels: &[u64]) -> io::Result<()> {
+        let mut peers = self.peers.iter().zip(first_unresolved_parcels);
+        peers.try_for_each(|(peer, &index)| peer.holds.records.discard_before(index))
     }
 
     pub fn get_stream(&self, peer: RegionId, stream: Stream) -> &HashedFile {

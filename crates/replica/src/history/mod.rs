@@ -20,8 +20,8 @@ use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
 
-pub(crate) use self::block::{BlockRecord, ExecutedBlock, decode_block};
-pub(crate) use self::files::{DERIVED_PREFIX, FileLengths, Files};
+pub(crate) use self::block::{BlockRecord, ExecutedBlock, decode_block, report_rewritten_block};
+pub(crate) use self::files::{DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SnapshotLayout};
 pub(crate) use self::reader::{HistoryReader, Side};
 use self::resolutions::Resolution;
 
@@ -136,9 +136,20 @@ impl History {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }
-        let record = BlockRecord::decode(&self.files.blocks.records.read(height - 1)?)?;
+        self.read_stored_block(height).map(Arc::new)
+    }
+
+    /// Reads the executed block at `height`, whose entry must be durable, without the cache.
+    pub fn read_stored_block(&self, height: u64) -> io::Result<ExecutedBlock> {
+        let record = BlockRecord::decode(&self.files.blocks.records.read(height - 1)?)
+            .map_err(|error| report_rewritten_block(height, error))?;
         let block = decode_block(&self.log.read_entries(height, height + 1, 0)?[0])?;
-        Ok(Arc::new(ExecutedBlock::new(block, record, None)))
+        let shape =
+            (record.header.height, record.results.outcomes.len(), record.results.commands.len());
+        if shape != (height, block.requests.len(), block.commands.len()) {
+            return Err(report_rewritten_block(height, "its results are those of another block"));
+        }
+        Ok(ExecutedBlock::new(block, record, None))
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

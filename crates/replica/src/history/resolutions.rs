@@ -55,7 +55,7 @@ impl Resolutions {
         Ok(self.read(low)?.1)
     }
 
-    fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
+    pub fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
         let item = self.0.read(index)?;
         let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
             unreachable!("17 bytes are two words and a byte")

@@ -3,6 +3,8 @@
 
 mod admission;
 mod batcher;
+mod disk;
+mod handover;
 mod pacer;
 mod reads;
 mod seal_timer;
@@ -16,9 +18,10 @@ use serde::{Deserialize, Serialize};
 use zledger_consensus::{Consensus, Marker, Status};
 use zledger_storage::LogReader;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Command, Now, Position, Request};
+use zledger_types::{Command, DiskAttestation, Now, Position, Request};
 
 use self::batcher::{Answer, Batcher};
+use self::disk::DiskState;
 use self::reads::Reads;
 use self::tickets::{SubmitReply, Tickets};
 use crate::context::Context;
@@ -62,6 +65,8 @@ pub enum NodeInput {
     },
     /// Orders a command, unless the leadership has ended.
     Propose(Leadership, Command),
+    /// An operator attested the disk.
+    AttestDisk,
 }
 
 /// One uninterrupted period in which this replica accepts proposals.
@@ -118,6 +123,8 @@ pub enum NodeMessage {
     },
     /// The leader's answer to a `Forward` with the ticket.
     Answer(u64, Result<Placement, SubmitError>),
+    /// An attestation for the leader to record.
+    Attestation(Box<DiskAttestation>),
 }
 
 /// The stored form of the rejoin marker.
@@ -144,6 +151,7 @@ pub struct Node {
     unexecuted_bytes: u64,
     next_tick_us: u64,
     next_expiry_us: u64,
+    disk: DiskState,
 }
 
 impl Node {
@@ -160,12 +168,14 @@ impl Node {
             unexecuted_bytes: 0,
             next_tick_us: 0,
             next_expiry_us: 0,
+            disk: DiskState::default(),
         }
     }
 
     fn handle_message(&mut self, from: u8, message: NodeMessage, ports: &impl Ports) {
         match message {
             NodeMessage::Consensus(message) => self.consensus.handle_message(from, message),
+            NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Answer(ticket, answer) => self.tickets.handle_answer(ticket, answer),
             NodeMessage::Forward { term, ticket, submission } => {
                 let result = match &mut self.leader_state {
@@ -293,12 +303,12 @@ impl Node {
             self.unexecuted.push_back((last.index, byte_count));
             self.unexecuted_bytes += byte_count;
         }
-        let height = self.dispatched_height;
+        let height = self.get_answerable_height();
         let queries: Vec<_> =
             self.tickets.take_committed(height).chain(self.reads.take_ready(height)).collect();
         if !entries.is_empty() || !queries.is_empty() {
-            let needs_reply =
-                !entries.is_empty() && (status.is_leader || height < status.commit_index);
+            let needs_reply = !entries.is_empty()
+                && (status.is_leader || self.dispatched_height < status.commit_index);
             ports.send(ExecutorInput::Execute { entries, queries, needs_reply });
         }
         Ok(())
@@ -310,6 +320,9 @@ impl Actor for Node {
 
     fn handle(&mut self, input: NodeInput, ports: &impl Ports) -> io::Result<()> {
         match input {
+            // Dropping a reply fails the client's request.
+            _ if self.context.is_suspended => {}
+            NodeInput::AttestDisk => self.attest_disk(),
             NodeInput::Message(from, message) => self.handle_message(from, message, ports),
             NodeInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
@@ -334,15 +347,20 @@ impl Actor for Node {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        if self.context.is_suspended {
+            return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
+        }
         self.tick(ports.now());
         loop {
+            self.poll_disk(ports)?;
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
             self.forward_submissions(status, ports);
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
             self.flush_consensus(ports)?;
             // Flushing can commit entries, change the role or grant reads.
-            if self.consensus.get_status() == status && !self.reads.is_ready(self.dispatched_height)
+            if self.consensus.get_status() == status
+                && !self.reads.is_ready(self.get_answerable_height())
             {
                 return Ok(Some(self.next_tick_us.min(due_time_us)));
             }

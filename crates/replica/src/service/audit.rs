@@ -12,7 +12,7 @@ use zledger_types::{
     PrefixProof, ServiceError, SignedStatement, Statement,
 };
 
-use super::{Service, report_storage_error};
+use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::{BlockRecord, ExecutedBlock};
@@ -42,7 +42,8 @@ impl<P: Ports> Service<P> {
             })
             .await?;
         let compute_head = |tree, size| {
-            compute_tree_head(self.get_tree_file(tree), size).map_err(report_storage_error)
+            compute_tree_head(self.get_tree_file(tree), size)
+                .map_err(|error| self.report_storage_error(error))
         };
         let statement = Statement {
             region: self.context.region(),

@@ -3,6 +3,7 @@
 //! These futures need no particular runtime: they wait only for replies from actors, and the
 //! actors enforce every timeout.
 
+mod attestation;
 mod audit;
 mod proofs;
 mod reads;
@@ -66,7 +67,7 @@ impl<P: Ports> Service<P> {
         let run = || work(&mut HistoryReader::new(&self.context.history));
         let result =
             if item_count > MAX_INLINE_ITEM_COUNT { self.ports.run_blocking(run) } else { run() };
-        result.map_err(report_storage_error)
+        result.map_err(|error| self.report_storage_error(error))
     }
 
     /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
@@ -85,7 +86,7 @@ impl<P: Ports> Service<P> {
             let mut reader = HistoryReader::without_loading(&self.context.history, &loaded_blocks);
             let height = match (work(&mut reader), reader.missing_height()) {
                 (Err(_), Some(height)) => height,
-                (result, _) => return result.map_err(report_storage_error),
+                (result, _) => return result.map_err(|error| self.report_storage_error(error)),
             };
             loaded_blocks.push(self.load_block(bank, height).await?);
         }
@@ -106,7 +107,7 @@ impl<P: Ports> Service<P> {
         let block = receiver.await.map_err(|_| {
             ServiceError::Overloaded("too many reads of old blocks are waiting".to_owned())
         })?;
-        block.map_err(report_storage_error)
+        block.map_err(|error| self.report_storage_error(error))
     }
 
     /// Answers `call` at `to`, which may be this replica or any replica of its region.
@@ -119,7 +120,7 @@ impl<P: Ports> Service<P> {
         let is_own_replica = to.replica.is_none_or(|replica| replica == self.context.replica());
         let is_slow = matches!(call, Call::ProveSteps { .. });
         if to.region == self.context.region() && is_own_replica && !is_slow {
-            return call.answer(&self.context).map_err(report_storage_error);
+            return call.answer(&self.context).map_err(|error| self.report_storage_error(error));
         }
         let (reply, receiver) = oneshot::channel();
         self.ports.send(CallInput::Start { to, call, timeout_us, reply });
@@ -130,9 +131,10 @@ impl<P: Ports> Service<P> {
         let cause = self.get_wait_reason().unwrap_or_else(|| "a majority of the region".to_owned());
         ServiceError::Unavailable(format!("the replica timed out waiting for {cause}"))
     }
-}
 
-fn report_storage_error(error: io::Error) -> ServiceError {
-    tracing::error!(%error, "cannot read the history");
-    ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())
+    fn report_storage_error(&self, error: io::Error) -> ServiceError {
+        self.context.health.record_read_error(&error);
+        tracing::error!(%error, "cannot read the history");
+        ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())
+    }
 }

@@ -6,7 +6,7 @@ use zledger_types::{
     ServiceError, Transfer, TransferId, TransferProof, sign_checkpoint_note,
 };
 
-use super::{Service, report_storage_error};
+use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::Side;
@@ -34,9 +34,11 @@ impl<P: Ports> Service<P> {
             }));
         }
         let tree = compute_tree_head(&history.files.checkpoints.tree, number)
-            .map_err(report_storage_error)?;
+            .map_err(|error| self.report_storage_error(error))?;
         Ok(PublishedCheckpoint {
-            checkpoint: history.read_checkpoint(number).map_err(report_storage_error)?,
+            checkpoint: history
+                .read_checkpoint(number)
+                .map_err(|error| self.report_storage_error(error))?,
             root: tree.root,
             note: sign_checkpoint_note(&self.context.genesis, &self.context.signer, tree),
         })
@@ -71,8 +73,8 @@ impl<P: Ports> Service<P> {
             }
         }
         let tree = &self.context.history.files.checkpoints.tree;
-        let checkpoint_path =
-            prove_inclusion(tree, number - 1, number).map_err(report_storage_error)?;
+        let checkpoint_path = prove_inclusion(tree, number - 1, number)
+            .map_err(|error| self.report_storage_error(error))?;
         let proof = TransferProof { checkpoint, checkpoint_path, steps };
         Ok(PublishedProof { proof, root, unavailable_regions })
     }

@@ -87,7 +87,7 @@ impl<P: Ports> Service<P> {
         Position { height, index }: Position,
     ) -> Result<Receipt, ServiceError> {
         self.read_blocks(bank, 1, |reader| {
-            Ok(reader.read_block(height)?.create_receipt(index..index + 1, &self.context.signer))
+            reader.read_block(height)?.create_receipt(index..index + 1, &self.context.signer)
         })
         .await
     }

@@ -46,13 +46,14 @@ impl<P: Ports> Service<P> {
         ReplicaStatus {
             region: context.region(),
             replica: context.replica(),
-            leader: consensus.leader,
+            leader: consensus.leader.filter(|_| !context.health.has_failed()),
             term: consensus.term,
             height: context.history.get_height(),
             waiting_for: self.get_wait_reason(),
             has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
+            storage: context.health.get_status(),
             links: links.collect(),
             alarms: alarms.collect(),
         }
@@ -60,14 +61,20 @@ impl<P: Ports> Service<P> {
 
     /// Returns what the replica waits for before it is ready.
     pub(super) fn get_wait_reason(&self) -> Option<String> {
+        if let Err(error) = self.context.health.check_running() {
+            return Some(format!("its recovery from a failure ({error})"));
+        }
+        if self.context.is_suspended {
+            return self.context.suspension_reason.lock().clone();
+        }
         let consensus = *self.context.consensus_status.lock();
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
         match (consensus.rejoin_wait, consensus.leader) {
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
-            (None, Some(_)) => {
-                (lag > MAX_READY_LAG).then(|| format!("the execution of {lag} blocks"))
-            }
+            _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
+            _ => (!self.context.is_execution_confirmed())
+                .then(|| "a certified head that confirms its stored state".to_owned()),
         }
     }
 }

@@ -50,6 +50,7 @@ impl<P: Ports> Service<P> {
         loop {
             let (known, submission) =
                 self.read_blocks(bank, requests.len(), |reader| look_up(requests, reader)).await?;
+            self.check_disk_limit(&submission.requests)?;
             self.check_outbox_limit(&submission.requests)?;
             let result = if submission.requests.is_empty() {
                 // The status of a resent transfer must be current, like any other read.
@@ -83,6 +84,21 @@ impl<P: Ports> Service<P> {
                 }
             }
         }
+    }
+
+    /// Refuses new cross-region transfers, which oblige later writes, while disk space is low.
+    fn check_disk_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let is_cross_region = |request: &Request| {
+            matches!(request, Request::Transfer(transfer)
+                if transfer.credit_account.region() != self.context.region())
+        };
+        if self.context.health.is_low_on_space() && requests.iter().any(is_cross_region) {
+            let limit = self.context.settings.min_available_bytes;
+            return Err(ServiceError::Overloaded(format!(
+                "the replica's free disk space is below min_available_bytes, {limit}"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses new transfers to a region whose outbox is full. Local transfers are unaffected.
@@ -140,9 +156,7 @@ impl<P: Ports> Service<P> {
             });
         }
         let receipts = runs.into_iter().map(|(Position { height, index }, count)| {
-            Ok(reader
-                .read_block(height)?
-                .create_receipt(index..index + count, &self.context.signer))
+            reader.read_block(height)?.create_receipt(index..index + count, &self.context.signer)
         });
         Ok(Acknowledgement { results, receipts: receipts.collect::<io::Result<_>>()? })
     }

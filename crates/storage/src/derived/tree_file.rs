@@ -58,7 +58,8 @@ impl TreeFile {
 
     /// Verifies the checksums of the nodes that were appended with the leaf at `index`.
     pub fn verify_nodes(&self, index: u64) -> io::Result<()> {
-        (count_nodes(index)..count_nodes(index + 1)).try_for_each(|node| self.nodes.read(node).map(drop))
+        (count_nodes(index)..count_nodes(index + 1))
+            .try_for_each(|node| self.nodes.read(node).map(drop))
     }
 
     /// Makes all earlier appends durable, without blocking the appender.

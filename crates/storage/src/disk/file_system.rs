@@ -102,7 +102,10 @@ impl File for FileSystemFile {
             Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
             _ => error,
         };
-        self.file.read_exact_at(buffer, offset).map_err(classify).map_err(add_context("read", &self.path))
+        self.file
+            .read_exact_at(buffer, offset)
+            .map_err(classify)
+            .map_err(add_context("read", &self.path))
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -29,8 +29,8 @@ use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
 
-use crate::{Disk, ScrubCursor};
 use crate::error::{FailureLatch, create_input_error};
+use crate::{Disk, ScrubCursor};
 use maintainer::Jobs;
 use manifest::Manifest;
 use memtable::Memtable;

@@ -106,7 +106,10 @@ impl Log {
         Self::open_segments(disk, options)
     }
 
-    fn open_segments(disk: Arc<dyn Disk>, options: LogOptions) -> io::Result<(LogWriter, LogReader)> {
+    fn open_segments(
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+    ) -> io::Result<(LogWriter, LogReader)> {
         options.validate()?;
         let (state, hard_state) = recovery::recover_log(&*disk, &options)?;
         let reader = LogReader::new(disk.clone(), options, state);

@@ -13,9 +13,9 @@ use super::record::{Record, decode_record};
 use super::sector::{PAYLOAD_SIZE, get_sector_index};
 use super::segment::{Segment, SegmentName};
 use super::{LogOptions, Preallocator};
-use crate::{Disk, ScrubCursor};
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
+use crate::{Disk, ScrubCursor};
 
 const SCRUB_SECTOR_COUNT: u64 = 128;
 
@@ -127,7 +127,9 @@ impl LogReader {
         }
         // The catalog lacks the active segment, and those whose entries were all replaced.
         let mut names = SegmentName::list_all(&*self.shared.disk)?.into_iter();
-        Ok(names.find(|name| name.sequence == sequence).unwrap_or(SegmentName { sequence, first_index }))
+        Ok(names
+            .find(|name| name.sequence == sequence)
+            .unwrap_or(SegmentName { sequence, first_index }))
     }
 
     pub(super) fn get_state(&self) -> &RwLock<DurableState> {

@@ -122,6 +122,7 @@ impl Backend for MemoryBackend {
             height: state.log.len() as u64,
             waiting_for: state.leader.is_none().then(|| "a leader".into()),
             has_background_work: false,
+            storage: Default::default(),
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
             links: vec![link],

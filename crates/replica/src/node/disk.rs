@@ -1,0 +1,61 @@
+//! The node's reactions to the condition of its disk.
+
+use std::io;
+
+use zledger_consensus::DiskOrigin;
+use zledger_types::{Command, Control, DiskAttestation};
+
+use super::handover::SlowDiskDetector;
+use super::{Node, NodeMessage};
+use crate::Ports;
+
+/// An attestation is sent to the leader again if it is not executed within this time.
+const ATTESTATION_RETRY_US: u64 = 3_000_000;
+
+#[derive(Default)]
+pub(super) struct DiskState {
+    detector: SlowDiskDetector,
+    has_stored_proof: bool,
+    next_attestation_us: u64,
+}
+
+impl Node {
+    /// Runs before consensus emits messages, so that none claims a trust that a restart would lose.
+    pub(super) fn poll_disk(&mut self, ports: &impl Ports) -> io::Result<()> {
+        let (health, status) = (&self.context.health, self.consensus.get_status());
+        health.check_running()?;
+        if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
+            health.update(|identity| identity.origin = DiskOrigin::Existing)?;
+        }
+        let now_us = ports.now().monotonic_us;
+        if self.disk.detector.observe(&status, now_us) {
+            self.consensus.transfer_leadership();
+            if !self.consensus.get_status().is_leader {
+                tracing::warn!(status.term, "handed over the leadership because the disk is slow");
+            }
+        }
+        if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
+            self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
+            if let Some(attestation) = health.get_unrecorded_attestation() {
+                self.send_message(leader, NodeMessage::Attestation(Box::new(attestation)), ports);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn attest_disk(&mut self) {
+        self.consensus.attest_disk();
+        self.disk.next_attestation_us = 0;
+    }
+
+    pub(super) fn propose_attestation(&mut self, attestation: Box<DiskAttestation>) {
+        if let Some((_, batcher)) = &mut self.leader_state {
+            batcher.push_command(Command::Control(Control::RecordAttestation(attestation)));
+        }
+    }
+
+    /// Returns the height up to which clients may be answered.
+    pub(super) fn get_answerable_height(&self) -> u64 {
+        if self.context.is_execution_confirmed() { self.dispatched_height } else { 0 }
+    }
+}

@@ -1,0 +1,200 @@
+//! The background verification of everything that the replica stores.
+//!
+//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
+//! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
+//! with the header chain, whose end the replica has compared with a certified head.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zledger_merkle::{Frontier, NodeSource};
+use zledger_mirror::MirrorCursor;
+use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
+use zledger_types::Hash;
+use zledger_types::encoding::Format;
+
+use crate::context::Context;
+use crate::history::{HashedFile, report_rewritten_block};
+
+/// The least cost of reading one small item, in bytes of the scrub's budget.
+const ITEM_COST_BYTES: u64 = 512;
+/// One step ends once it has read this much.
+const STEP_BYTES: u64 = 64 << 10;
+
+/// What one pass verifies, in order.
+enum Stage {
+    Log(ScrubCursor),
+    Blocks {
+        end_height: u64,
+        chain: Chain,
+    },
+    /// The item `item_index` of each derived file other than the blocks.
+    Items {
+        item_index: u64,
+        end_index: u64,
+    },
+    Index(ScrubCursor),
+    Snapshot(Option<SnapshotReader>),
+    Mirror(MirrorCursor),
+    Headers,
+}
+
+/// The headers that were verified in this pass.
+struct Chain {
+    headers: Frontier,
+    last_hash: Hash,
+    time_ms: u64,
+}
+
+pub(crate) struct Scrub {
+    stage: Stage,
+    /// Whether the last step failed. A file can be renamed or removed during one attempt.
+    has_failed: bool,
+    pub has_snapshot: bool,
+}
+
+impl Scrub {
+    pub fn new(has_snapshot: bool) -> Self {
+        Self { stage: Stage::Log(ScrubCursor::default()), has_failed: false, has_snapshot }
+    }
+
+    /// Returns the number of bytes verified, or `None` at the end of a pass.
+    pub fn run_step(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let mut byte_count = 0;
+        while byte_count < STEP_BYTES {
+            let result = self.verify_next(context, disk);
+            let has_failed_before = std::mem::replace(&mut self.has_failed, result.is_err());
+            match result {
+                Err(error) if has_failed_before => return Err(error),
+                Err(_) => return Ok(Some(STEP_BYTES)),
+                Ok(Some(count)) => byte_count += count.max(ITEM_COST_BYTES),
+                Ok(None) if self.begin_next_stage(context) => {}
+                Ok(None) => {
+                    context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(byte_count))
+    }
+
+    /// Returns `false` if the next stage is the first of a pass. The end of each stage is fixed at
+    /// its start, so that a pass ends under any load.
+    fn begin_next_stage(&mut self, context: &Context) -> bool {
+        let history = &context.history;
+        self.stage = match self.stage {
+            Stage::Log(_) => {
+                let durable_index = context.consensus_status.lock().durable_index;
+                let last_hash = context.genesis.id();
+                let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
+                Stage::Blocks { end_height: history.get_height().min(durable_index), chain }
+            }
+            Stage::Blocks { .. } => {
+                let hashed = history.files.list_parcel_and_checkpoint_files();
+                let resolutions = history.files.peers.iter().map(|peer| peer.resolutions.len());
+                let lengths = hashed.map(|file| file.records.len()).chain(resolutions);
+                Stage::Items { item_index: 0, end_index: lengths.max().unwrap_or(0) }
+            }
+            Stage::Items { .. } => Stage::Index(ScrubCursor::default()),
+            Stage::Index(_) => Stage::Snapshot(None),
+            Stage::Snapshot(_) => Stage::Mirror(MirrorCursor::default()),
+            Stage::Mirror(_) => Stage::Headers,
+            Stage::Headers => Stage::Log(ScrubCursor::default()),
+        };
+        !matches!(self.stage, Stage::Log(_))
+    }
+
+    /// Returns the number of bytes read, or `None` at the end of the stage.
+    fn verify_next(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let history = &context.history;
+        match &mut self.stage {
+            Stage::Log(cursor) => history.log.verify_next(cursor),
+            Stage::Blocks { end_height, chain } => (chain.headers.size() < *end_height)
+                .then(|| verify_next_block(context, chain))
+                .transpose(),
+            Stage::Items { item_index, end_index } if *item_index < *end_index => {
+                let byte_count = verify_items(context, *item_index)?;
+                *item_index += 1;
+                Ok(Some(byte_count))
+            }
+            Stage::Items { .. } => Ok(None),
+            Stage::Index(cursor) => history.index.verify_next(cursor),
+            Stage::Snapshot(_) if !self.has_snapshot => Ok(None),
+            Stage::Snapshot(reader) => match verify_next_chunk(reader, disk) {
+                // The state in memory is intact, so a new snapshot replaces a whole rebuild.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    self.has_snapshot = false;
+                    context.health.needs_snapshot.store(true, Ordering::Relaxed);
+                    context.health.count_damage(error.to_string()).map(|()| None)
+                }
+                result => result,
+            },
+            Stage::Mirror(cursor) => match context.mirror.verify_next(cursor) {
+                // The mirror discards and rebuilds the layer by itself.
+                Err(error) => context.health.count_damage(error.to_string()).map(|()| None),
+                result => result,
+            },
+            Stage::Headers => {
+                context.health.repair_identity()?;
+                history.files.names.iter().try_for_each(|name| verify_header(&**disk, name))?;
+                Ok(None)
+            }
+        }
+    }
+}
+
+fn verify_next_block(context: &Context, chain: &mut Chain) -> io::Result<u64> {
+    let (index, tree) = (chain.headers.size(), &context.history.files.blocks.tree);
+    let stored = context.history.read_stored_block(index + 1)?;
+    stored.get_tree()?;
+    let (block, header) = (&stored.block, &stored.record.header);
+    let time_ms = chain.time_ms.max(block.time_ms);
+    if (header.previous, header.time_ms, header.is_sealed)
+        != (chain.last_hash, time_ms, block.is_sealed)
+    {
+        return Err(report_rewritten_block(index + 1, "its header does not continue the chain"));
+    }
+    let (last_hash, mut headers, mut nodes) =
+        (header.compute_hash(), chain.headers.clone(), Vec::new());
+    headers.push_with(last_hash, |node| nodes.push(node));
+    for (level, node) in (0..).zip(nodes) {
+        if tree.get_node(level, index >> level)? != node {
+            return Err(report_rewritten_block(index + 1, "its header is not in the header tree"));
+        }
+    }
+    *chain = Chain { headers, last_hash, time_ms };
+    // Hashing an event costs about as much as verifying this many stored bytes.
+    Ok(64 * stored.get_weight() as u64)
+}
+
+fn verify_items(context: &Context, index: u64) -> io::Result<u64> {
+    let (files, mut byte_count) = (&context.history.files, 0);
+    for HashedFile { records, tree } in files.list_parcel_and_checkpoint_files() {
+        if index < records.len() {
+            tree.verify_nodes(index)?;
+            byte_count += match records.read(index) {
+                // A resolved hold parcel was discarded.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => ITEM_COST_BYTES,
+                result => ITEM_COST_BYTES + result?.len() as u64,
+            };
+        }
+    }
+    for peer in files.peers.iter().filter(|peer| index < peer.resolutions.len()) {
+        peer.resolutions.read(index)?;
+    }
+    Ok(byte_count)
+}
+
+fn verify_next_chunk(
+    reader: &mut Option<SnapshotReader>,
+    disk: &Arc<dyn Disk>,
+) -> io::Result<Option<u64>> {
+    let reader = match reader {
+        Some(reader) => reader,
+        None => reader.insert(SnapshotReader::open_latest(disk.clone())?.ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, "the snapshot is missing")
+        })?),
+    };
+    Ok(reader.read_chunk()?.map(|chunk| chunk.len() as u64))
+}
