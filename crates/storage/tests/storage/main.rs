@@ -4,5 +4,6 @@ mod derived;
 mod disk;
 mod index;
 mod log;
+mod repair;
 mod snapshot;
 mod support;
