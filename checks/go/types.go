@@ -132,6 +132,12 @@ type control struct {
 	}
 	CommitGlobalLog, SetReadableCheckpoint *uint64
 	RaiseAlarm                             *alarm
+	RecordAttestation                      *struct {
+		Region              region
+		Incarnation, TimeMs uint64
+		Reason              string
+		Signature           signature
+	}
 }
 
 type globalEntry struct {

@@ -256,7 +256,8 @@ impl Actor for CallHost {
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
-        let wake_time_us = self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        let wake_time_us =
+            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
         Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
     }
 }

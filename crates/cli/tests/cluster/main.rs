@@ -14,6 +14,7 @@ mod hot_account;
 mod idempotency;
 mod init_command;
 mod overload;
+mod storage_faults;
 mod support;
 mod tampering;
 mod walk_through;

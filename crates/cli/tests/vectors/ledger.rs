@@ -239,7 +239,7 @@ impl History {
     }
 }
 
-/// One command of every type other than `RecordHeads`.
+/// One command of every type other than `RecordHeads` and `RecordAttestation`.
 fn list_controls(entry: GlobalEntry, head: Arc<CertifiedHead>) -> [Control; 5] {
     let link = LinkState {
         mode: LinkMode::Reconciling,
