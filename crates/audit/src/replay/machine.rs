@@ -246,7 +246,9 @@ impl Machine {
                     self.alarms.push(Alarm::clone(alarm));
                 }
             }
-            Control::SetLinkState(..) | Control::SetReadableCheckpoint(_) => {}
+            Control::SetLinkState(..)
+            | Control::SetReadableCheckpoint(_)
+            | Control::RecordAttestation(_) => {}
         }
         Ok(())
     }
