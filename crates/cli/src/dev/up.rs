@@ -35,6 +35,9 @@ pub(super) struct Arguments {
     /// Route the traffic between replicas through proxies, which `dev isolate` requires
     #[arg(long)]
     peer_proxies: bool,
+    /// The work between a replica's snapshots, in transfers [default: the replica's]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    snapshot_interval: Option<u64>,
 }
 
 pub(super) async fn run(arguments: Arguments) -> Result<()> {
@@ -60,6 +63,7 @@ fn build_options(arguments: Arguments) -> Result<ClusterOptions> {
     Ok(ClusterOptions {
         base_port: arguments.base_port,
         peer_proxies: arguments.peer_proxies,
+        snapshot_interval: arguments.snapshot_interval,
         ..ClusterOptions::new(arguments.directory.path, binary, topology)
     })
 }
