@@ -1,0 +1,99 @@
+"""The command line. The exit code is 0 only if every check passes."""
+
+import argparse
+import asyncio
+import gc
+import os
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from .checks import run_checks
+from .cluster import Cluster
+from .record import Record, load_record, save_record
+from .run import record_run
+
+EXAMPLE_COUNT = 3
+EXAMPLE_LENGTH = 900
+# With fewer cores, 21 replicas mostly wait for the CPU.
+FULL_CLUSTER_CORE_COUNT = 8
+
+
+def parse_arguments() -> argparse.Namespace:
+    """Return the command-line options."""
+    is_large = len(os.sched_getaffinity(0)) >= FULL_CLUSTER_CORE_COUNT
+    parser = argparse.ArgumentParser(
+        description="Check zledger's guarantees under load and faults.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--binary", type=Path, default="target/debug/zledger", help="the zledger executable")
+    add("--seed", type=int, default=1, help="seed of the workload and the fault schedule")
+    add("--seconds", type=float, default=40, help="minimum duration of the faults")
+    add(
+        "--replicas",
+        type=int,
+        default=7 if is_large else 3,
+        choices=range(3, 10),
+        help="per region",
+    )
+    add("--rate", type=float, default=200 if is_large else 60, help="operations/s per region")
+    add("--save-record", type=Path, metavar="FILE", help="keep the record of a passing run")
+    add("--check-record", type=Path, metavar="FILE", help="check a saved record; start no cluster")
+    arguments = parser.parse_args()
+    if arguments.rate <= 0:
+        parser.error(f"--rate must be positive, got {arguments.rate}")
+    if not (path := arguments.check_record or arguments.binary).is_file():
+        parser.error(f"{path} does not exist")
+    return arguments
+
+
+def print_report(record: Record) -> bool:
+    """Check `record`, print each verdict, and return whether all are passes."""
+    faults = Counter(fault.arguments[0] for fault in record.faults)
+    print(f"seed {record.seed}: {len(record.exchanges)} requests; faults: {_format_counts(faults)}")
+    if record.trust_root is None:
+        print(*record.errors, sep="\n")
+        return False
+    results = run_checks(record)
+    for check, findings in results.items():
+        counts = _format_counts(findings.examined_counts)
+        print(f"{findings.get_verdict():8}{check.promise:9}{check.get_name():25}{counts}")
+        for subject, count in Counter(subject for subject, _ in findings.violations).items():
+            print(f"  {count} violations on {subject}:")
+            examples = [message for name, message in findings.violations if name == subject]
+            for message in examples[:EXAMPLE_COUNT]:
+                print(f"    {message[:EXAMPLE_LENGTH]}")
+    return all(findings.get_verdict() == "pass" for findings in results.values())
+
+
+def _format_counts(counts: Counter[str]) -> str:
+    return ", ".join(f"{count} {name}" for name, count in counts.items())
+
+
+def main() -> int:
+    """Record and check a run, or check a saved record."""
+    arguments = parse_arguments()
+    # The record only grows, so frequent collections would only traverse it again.
+    gc.set_threshold(100_000)
+    if arguments.check_record:
+        return 0 if print_report(load_record(arguments.check_record)) else 1
+    directory = Path(tempfile.mkdtemp(prefix="zledger-promises-"))
+    print(f"running 3 x {arguments.replicas} replicas in {directory}", file=sys.stderr)
+    record = Record(arguments.seed)
+    cluster = Cluster(arguments.binary.resolve(), directory / "cluster", arguments.replicas)
+    try:
+        asyncio.run(record_run(cluster, record, arguments.seconds, arguments.rate))
+    finally:
+        save_record(record, arguments.save_record or directory / "record.json.xz")
+    if not print_report(record):
+        print(f"the replicas' logs and data, and the record, are in {directory}", file=sys.stderr)
+        return 1
+    shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

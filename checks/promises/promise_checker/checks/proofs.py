@@ -1,0 +1,154 @@
+"""P5: receipts and proofs verify, and all evidence describes one append-only history."""
+
+from collections import defaultdict
+from functools import reduce
+from itertools import pairwise
+
+from promise_checker.evidence import TrustRoot, verify_proof
+from promise_checker.formats import STATUS_CHANGES, ChainedEvent, Header, Position, Request
+from promise_checker.history import History, Key, get_key, get_position, get_query, parse_transfer
+from promise_checker.merkle import hash_children
+from promise_checker.model import Model
+from promise_checker.record import Exchange, Json
+
+from .conservation import get_heights
+from .findings import Check, Findings
+
+ACCOUNT_REQUESTS = ("open", *STATUS_CHANGES)
+# A receipt for a hold stays valid for the transfer's later statuses.
+STATUSES_BY_KIND = {
+    "applied": ("settled",),
+    "rejection": ("rejected",),
+    "hold": ("held", "settled", "refunded"),
+    "credit": ("settled",),
+    "refusal": ("held", "refunded"),
+}
+
+
+def check_receipts(history: History, _: Model, findings: Findings) -> None:
+    """Each acknowledgement has a valid receipt for its content, result and position."""
+    trust_root = TrustRoot(history.record.trust_root)
+    events: defaultdict[int, dict[tuple[str, Position], ChainedEvent]] = defaultdict(dict)
+    for exchange, receipt in history.receipts:
+        with findings.expect_valid("range" if len(receipt.events) > 1 else "receipt", exchange):
+            trust_root.verify_receipt(receipt)
+        events[id(exchange)] |= {(receipt.header.region, e.position): e for e in receipt.events}
+    results: list[tuple[Exchange, Request, Json]] = [
+        (a.exchange, a.request, a.result) for a in history.list_attempts() if a.result
+    ] + [
+        (read.exchange, parse_transfer(read.result), read.result)
+        for read in history.transfer_reads
+        if read.result and read.exchange.method == "GET"
+    ]
+    for exchange, request, result in results:
+        chained = events[id(exchange)].get((result["position"]["region"], get_position(result)))
+        event = chained and chained.event
+        is_bound = (
+            event
+            and event.request == request
+            and result["id"]
+            == (request.account if request.kind in ACCOUNT_REQUESTS else request.id)
+            and result["status"] in STATUSES_BY_KIND.get(event.kind, ())
+            and (
+                event.kind == "hold"
+                or result["status"] == "held"
+                or result.get("reason") == event.reason
+            )
+        )
+        findings.expect_true("binding", is_bound, exchange, request, result["status"], event)
+
+
+def check_inclusion_proofs(history: History, _: Model, findings: Findings) -> None:
+    """Each proof verifies against the root that was published separately, and is complete."""
+    checkpoints = history.index_checkpoints()
+    for exchange, key, proof in history.proofs:
+        document, number = exchange.reply, proof.checkpoint.number
+        root = checkpoints[number]["root"] if number in checkpoints else document["root"]
+        with findings.expect_valid(f"{len(proof.steps)}-step proof", exchange):
+            verify_proof(proof, bytes.fromhex(root), document["unavailable_regions"])
+        transfer = proof.steps[0].chained.event.request
+        steps = [
+            {"kind": event.kind.replace("applied", "settlement"), "region": header.region}
+            | {"height": position.height, "index": position.event_index}
+            for (header, position, event, _hash), _event_path, _header_path in proof.steps
+        ]
+        requested = int(get_query(exchange).get("checkpoint", document["checkpoint"]))
+        actual = [key, parse_transfer(document["transfer"]), document["steps"], document["root"]]
+        actual += [document["checkpoint"], requested]
+        expected = [get_key(transfer), transfer, steps, root, number, number]
+        findings.expect_equal("document", actual, expected, exchange)
+
+
+def check_proof_coverage(history: History, _: Model, findings: Findings) -> None:
+    """After the faults, a transfer has a proof for exactly the checkpoints that cover it."""
+    checkpoints = history.index_checkpoints()
+    heights = {key: chained.header.height for key, chained in history.first_events.items()}
+    for exchange in history.record.exchanges:
+        if exchange.is_final and "/proof" in exchange.path and exchange.status in (200, 404):
+            key = Key(exchange.region, exchange.credential, exchange.path.split("/")[3])
+            checkpoint = checkpoints[int(get_query(exchange).get("checkpoint", max(checkpoints)))]
+            is_covered = heights[key] <= get_heights(history, checkpoint)[key.region]
+            findings.expect_equal("request", exchange.status, 200 if is_covered else 404, exchange)
+
+
+def check_checkpoint_log(history: History, _: Model, findings: Findings) -> None:
+    """All regions serve the same checkpoints, which are signed and extend one another."""
+    trust_root = TrustRoot(history.record.trust_root)
+    documents: dict[int, Json] = {}
+    for exchange in history.checkpoint_reads:
+        document = exchange.reply | {"note": None}
+        first_seen = documents.setdefault(document["number"], document)
+        findings.expect_equal("agreement", document, first_seen, exchange)
+        with findings.expect_valid("note", exchange):
+            root = bytes.fromhex(document["root"])
+            trust_root.verify_note(exchange.reply["note"], document["number"], root)
+    for earlier, later in pairwise(sorted(documents)):
+        before, after = (get_heights(history, documents[number]) for number in (earlier, later))
+        is_growing = all(before[region] <= after[region] for region in history.regions)
+        findings.expect_true("heights", is_growing, earlier, before, later, after)
+    proofs = {proof.checkpoint.number: proof for _exchange, _key, proof in history.proofs}
+    for number, (checkpoint, path, _steps) in proofs.items():
+        findings.expect_equal("ledger id", checkpoint.ledger_id, trust_root.ledger_id, number)
+        for region, head in checkpoint.heads.items():
+            if known := documents.get(head.checkpoints.size):
+                findings.expect_equal(
+                    "known root", head.checkpoints.root.hex(), known["root"], number
+                )
+            with findings.expect_valid("certificate", number):
+                trust_root.verify_head(head)
+            if number in documents:
+                published = documents[number]["heads"][region]
+                expected = head.blocks.size, head.blocks.root.hex()
+                findings.expect_equal(
+                    "head", (published["height"], published["root"]), expected, number
+                )
+        if number - 1 in proofs and number - 1 in documents:
+            # The audit path of the last leaf is the frontier of the tree without that leaf.
+            old_root = reduce(lambda right, left: hash_children(left, right), path).hex()
+            previous = proofs[number - 1].checkpoint.hash, documents[number - 1]["root"]
+            findings.expect_equal("extension", (checkpoint.previous, old_root), previous, number)
+
+
+def check_no_rewrite(history: History, _: Model, findings: Findings) -> None:
+    """Every receipt and proof has the same header for a height, and headers form a hash chain."""
+    headers: dict[tuple[str, int], Header] = {}
+    for exchange, chained in history.sightings:
+        header = chained.header
+        first_seen = headers.setdefault((header.region, header.height), header)
+        findings.expect_equal("header", header, first_seen, exchange)
+    for (region, height), header in headers.items():
+        if previous := headers.get((region, height - 1)):
+            findings.expect_equal("link", header.previous, previous.hash, region, height)
+
+
+CHECKS = [
+    Check("P5", check_receipts, ("receipt", "range", "binding")),
+    Check("P5", check_inclusion_proofs, ("1-step proof", "3-step proof", "document")),
+    Check(
+        "P5",
+        check_checkpoint_log,
+        ("agreement", "note", "heights", "certificate", "head", "extension"),
+    ),
+    Check("P5", check_proof_coverage, ("request",)),
+    Check("P5", check_no_rewrite, ("header", "link")),
+]

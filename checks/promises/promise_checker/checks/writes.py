@@ -1,0 +1,133 @@
+"""P1: positions are fixed, acknowledged writes survive, and each id has one outcome."""
+
+from collections import defaultdict
+
+from promise_checker.formats import Position
+from promise_checker.history import (
+    FIRST_EVENT_KINDS,
+    History,
+    get_key,
+    get_position,
+    parse_transfer,
+)
+from promise_checker.model import Model
+
+from .findings import Check, Findings
+
+
+def check_fixed_positions(history: History, _: Model, findings: Findings) -> None:
+    """A position has one event, and a write has one position, in all receipts and proofs."""
+    for exchange, chained in history.sightings:
+        first_seen = history.chains[chained.header.region][chained.position]
+        findings.expect_equal("position", chained.event, first_seen.event, exchange)
+        if chained.event.kind in FIRST_EVENT_KINDS and chained.event.request.id:
+            key = get_key(chained.event.request)
+            expected = history.first_events[key].position
+            findings.expect_equal("write", chained.position, expected, exchange, key)
+
+
+def check_durability(history: History, _: Model, findings: Findings) -> None:
+    """After all faults, every replica has every acknowledged transfer, as it was acknowledged."""
+    final_reads = {
+        (read.key, read.exchange.replica): read
+        for read in history.transfer_reads
+        if read.exchange.is_final
+    }
+    replica_count = len(history.record.trust_root["regions"][0]["replica_keys"])
+    for key in history.list_transfers() if final_reads else ():
+        if not (attempt := next((a for a in history.attempts[key] if a.result), None)):
+            continue
+        for replica in range(replica_count):
+            read = final_reads.get((key, replica))
+            actual = (
+                read and read.result and (parse_transfer(read.result), get_position(read.result))
+            )
+            expected = attempt.request, get_position(attempt.result)
+            findings.expect_equal(
+                "transfer", actual, expected, attempt.exchange, f"replica {replica}"
+            )
+
+
+def check_idempotency(history: History, _: Model, findings: Findings) -> None:
+    """One body wins an id. Its copies get the same position, and every other body a conflict."""
+    for key, attempts in history.attempts.items():
+        winner = history.first_events.get(key)
+        content = winner and winner.event.request
+        for index, attempt in enumerate(attempts):
+            if attempt.is_conflict:
+                has_rival = any(
+                    a.may_have_effect and a.request != attempt.request for a in attempts
+                )
+                is_justified = has_rival and content != attempt.request
+                findings.expect_true("conflict", is_justified, attempt.exchange, key)
+            elif attempt.result:
+                actual = attempt.request, get_position(attempt.result)
+                expected = content, winner and winner.position
+                subject = "resend" if index else "first attempt"
+                findings.expect_equal(subject, actual, expected, attempt.exchange)
+
+
+def check_refused_writes(history: History, _: Model, findings: Findings) -> None:
+    """An attempt that got 400, 403, 409, 429 or 503 `unavailable` changed nothing."""
+    for exchange, key, result in history.transfer_reads:
+        possible = [a.request for a in history.attempts.get(key, []) if a.may_have_effect]
+        if not possible:
+            findings.expect_equal("refused transfer", result, None, exchange, key)
+        elif result:
+            findings.expect_true("content", parse_transfer(result) in possible, exchange, result)
+    for exchange in history.record.exchanges:
+        if exchange.expected_status and exchange.status in range(200, 429):
+            findings.expect_equal(
+                "invalid request", exchange.status, exchange.expected_status, exchange
+            )
+
+
+def check_outcomes(_: History, model: Model, findings: Findings) -> None:
+    """Each acceptance, rejection and refusal is justified by the state at its position."""
+    for (header, position, event, _hash), allowed in model.judgements:
+        context = header.region, position, event, f"the state allows {allowed}"
+        findings.expect_true(event.kind, event.reason in allowed, *context)
+
+
+def check_majority_required(history: History, _: Model, findings: Findings) -> None:
+    """Replicas without a majority acknowledge no new write and answer no local read."""
+    send_times = history.compute_send_times()
+    attempts = defaultdict(list)
+    for attempt in history.list_attempts():
+        attempts[id(attempt.exchange)].append(attempt)
+    for window in history.record.windows:
+        if window.kind not in ("no_majority", "isolated"):
+            continue
+        for exchange in history.list_exchanges(window):
+            if exchange.method == "GET" and exchange.path.startswith(
+                f"/v1/accounts/{window.region}:"
+            ):
+                findings.expect_true("read", exchange.status not in (200, 404), exchange, window)
+            for attempt in attempts[id(exchange)]:
+                send_time = send_times.get(get_key(attempt.request)) if attempt.request.id else None
+                if send_time is None or send_time >= window.start:
+                    findings.expect_true("write", not attempt.result, exchange, window)
+
+
+def check_batch_order(history: History, _: Model, findings: Findings) -> None:
+    """The new items of a batch that was sent once are applied in order."""
+    positions: dict[int, list[tuple[int, Position]]] = {}
+    for (exchange, body, _request, result, *_flags), *copies in history.attempts.values():
+        if result and not copies and "/batch" in exchange.path:
+            item = exchange.body["items"].index(body), get_position(result)
+            positions.setdefault(id(exchange), []).append(item)
+    for items in positions.values():
+        if len(items) > 1:
+            in_item_order = [position for _index, position in sorted(items)]
+            findings.expect_equal("batch", in_item_order, sorted(in_item_order))
+
+
+CHECKS = [
+    Check("P1", check_fixed_positions, ("position", "write")),
+    Check("P1", check_durability, ("transfer",)),
+    Check("P1", check_majority_required, ("write", "read")),
+    Check("P1", check_idempotency, ("resend", "conflict")),
+    Check("P1", check_refused_writes, ("refused transfer", "content", "invalid request")),
+    Check("P1", check_outcomes, ("applied", "rejection", "hold", "credit", "refusal")),
+    Check("P1", check_batch_order, ("batch",)),
+]

@@ -1,0 +1,128 @@
+"""An HTTP/1.1 client that records each exchange and never retries by itself."""
+
+import asyncio
+import json
+import ssl
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeAlias
+from urllib.parse import urlsplit
+
+from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record
+
+# Longer than a typical pause, so that a resumed replica answers the requests that it buffered.
+REQUEST_TIMEOUT_SECONDS = 8.0
+MAX_IDLE_CONNECTIONS = 4
+
+Connection: TypeAlias = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+@dataclass(frozen=True)
+class Call:
+    """A request, without the replica that receives it."""
+
+    credential: str
+    region: str
+    path: str
+    body: Json = None
+    method: str = "GET"
+    expected_status: int | None = None
+    is_first_attempt: bool = False
+
+
+class Client:
+    """Sends calls to the replicas in `cluster.json`."""
+
+    def __init__(self, directory: Path, record: Record) -> None:
+        """Load the URLs and credentials of the cluster in `directory`."""
+        self.record = record
+        self.is_final = False
+        self._directory = directory
+        self._start_time = time.monotonic()
+        self._idle: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
+        manifest = self.reload_urls()
+        self.banks = {name: region["banks"] for name, region in manifest["regions"].items()}
+        self.regions: list[str] = [region["name"] for region in record.trust_root["regions"]]
+        self.replica_count = len(self._urls[self.regions[0]])
+        self._contexts = {}
+        for name, files in manifest["credentials"].items():
+            context = ssl.create_default_context(cafile=directory / manifest["ca_certificate"])
+            context.load_cert_chain(directory / files["certificate"], directory / files["key"])
+            self._contexts[name] = context
+
+    def reload_urls(self) -> Json:
+        """Read `cluster.json`, whose ports may change when the cluster resumes, and return it."""
+        manifest = json.loads((self._directory / "cluster.json").read_text())
+        self._urls: dict[str, list[str]] = {
+            name: [replica["url"] for replica in region["replicas"]]
+            for name, region in manifest["regions"].items()
+        }
+        return manifest
+
+    def get_time(self) -> float:
+        """Return the time of the record's clock."""
+        return time.monotonic() - self._start_time
+
+    def close_connections(self) -> None:
+        """Close every idle connection."""
+        for connections in self._idle.values():
+            while connections:
+                connections.pop()[1].transport.abort()
+
+    async def send_call(
+        self, call: Call, replica: int, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> Exchange:
+        """Send `call` once to `replica`, and record the exchange."""
+        start = self.get_time()
+        exchange = Exchange(
+            start, start, replica=replica, status=NOT_SENT, is_final=self.is_final, **vars(call)
+        )
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await self._perform_exchange(exchange)
+        except (OSError, EOFError) as error:
+            exchange.reply = {"transport_error": repr(error)}
+        finally:
+            exchange.end = self.get_time()
+            self.record.exchanges.append(exchange)
+        return exchange
+
+    async def _perform_exchange(self, exchange: Exchange) -> None:
+        url = self._urls[exchange.region][exchange.replica]
+        reader, writer = await self._get_connection(url, exchange.credential)
+        body = b"" if exchange.body is None else json.dumps(exchange.body).encode()
+        head = (
+            f"{exchange.method} {exchange.path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n"
+            f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+        )
+        exchange.start, exchange.status = self.get_time(), NO_REPLY
+        try:
+            writer.write(head.encode() + body)
+            exchange.status, exchange.reply = await _read_response(reader)
+        finally:
+            idle = self._idle[url, exchange.credential]
+            if exchange.status != NO_REPLY and len(idle) < MAX_IDLE_CONNECTIONS:
+                idle.append((reader, writer))
+            else:
+                writer.transport.abort()
+
+    async def _get_connection(self, url: str, credential: str) -> Connection:
+        idle = self._idle[url, credential]
+        while idle:
+            reader, writer = idle.pop()
+            if not reader.at_eof() and not writer.is_closing():
+                return reader, writer
+            writer.transport.abort()
+        address = urlsplit(url)
+        context = self._contexts[credential]
+        return await asyncio.open_connection(address.hostname, address.port, ssl=context)
+
+
+async def _read_response(reader: asyncio.StreamReader) -> tuple[int, Json]:
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    headers = dict(line.lower().split(": ", 1) for line in lines)
+    body = await reader.readexactly(int(headers["content-length"]))
+    is_json = "json" in headers.get("content-type", "")
+    return int(status_line.split()[1]), json.loads(body) if is_json else body.decode()

@@ -1,0 +1,75 @@
+"""Runs `zledger dev up`, and injects faults with the other `dev` commands."""
+
+import asyncio
+import json
+import signal
+from pathlib import Path
+
+from .record import Json
+
+BANK_COUNT = 2
+# Small, so that replicas restart from snapshots and are killed while writing them.
+SNAPSHOT_INTERVAL = 2_000
+START_TIMEOUT_SECONDS = 120
+COMMAND_TIMEOUT_SECONDS = 60
+
+
+class ClusterError(Exception):
+    """A `zledger dev` command failed, or the cluster did not make progress."""
+
+
+class Cluster:
+    """A local cluster of three regions in `directory`."""
+
+    def __init__(self, binary: Path, directory: Path, replica_count: int) -> None:
+        """Describe the cluster without starting it."""
+        self.directory = directory
+        self._binary = binary
+        self._replica_count = replica_count
+        self._process: asyncio.subprocess.Process | None = None
+
+    async def start_processes(self) -> None:
+        """Create or resume the cluster, and wait until it serves."""
+        manifest = self.directory / "cluster.json"
+        manifest.unlink(missing_ok=True)
+        log_path = self.directory.with_suffix(".log")
+        with log_path.open("ab") as log:
+            self._process = await asyncio.create_subprocess_exec(
+                self._binary,
+                *("dev", "up", "--dir", self.directory, "--peer-proxies"),
+                *("--replicas", str(self._replica_count), "--banks", str(BANK_COUNT)),
+                *("--snapshot-interval", str(SNAPSHOT_INTERVAL)),
+                stdout=log,
+                stderr=log,
+            )
+        for _ in range(START_TIMEOUT_SECONDS * 10):
+            if manifest.exists():
+                return
+            if self._process.returncode is not None:
+                break
+            await asyncio.sleep(0.1)
+        raise ClusterError(f"`dev up` exited or did not serve in time; see {log_path}")
+
+    async def stop_processes(self) -> None:
+        """Kill every replica. The next start looks like a reboot to them."""
+        if self._process and self._process.returncode is None:
+            self._process.send_signal(signal.SIGINT)
+            await self._process.wait()
+
+    async def run_command(self, name: str, *arguments: str) -> bytes:
+        """Run `zledger dev NAME ARGUMENTS`, and return its output."""
+        process = await asyncio.create_subprocess_exec(
+            self._binary,
+            *("dev", name, "--dir", str(self.directory), *arguments),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        output, error = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS)
+        if process.returncode:
+            raise ClusterError(f"`dev {name} {' '.join(arguments)}` failed: {error.decode()}")
+        return output
+
+    async def list_crashes(self) -> list[Json]:
+        """Return the replicas that exited by themselves since the last start."""
+        status = json.loads(await self.run_command("status", "--json"))
+        return [replica for replica in status["replicas"] if replica["exits"]]

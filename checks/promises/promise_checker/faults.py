@@ -1,0 +1,252 @@
+"""The seeded fault schedule.
+
+It begins with three outages, one at a time, in which the other regions must make progress. Then
+each region and the links run their own sequence of episodes, concurrently. An episode undoes its
+faults and waits for its replicas to be ready, so no region exceeds the fault model.
+"""
+
+import asyncio
+import math
+import random
+from collections.abc import Awaitable, Callable, Iterable
+from itertools import count
+
+from .client import Call, Client
+from .cluster import Cluster, ClusterError
+from .progress import list_missing_progress
+from .record import Fault, Window
+
+PROGRESS_TIMEOUT_SECONDS = 60
+PROBE_TIMEOUT_SECONDS = 1
+
+
+class _Injector:
+    """Runs `dev` commands and records them, with the windows that they open."""
+
+    def __init__(self, cluster: Cluster, client: Client, seed: str) -> None:
+        self.cluster = cluster
+        self.client = client
+        self.random = random.Random(seed)
+
+    async def run_command(self, *arguments: str) -> None:
+        start = self.client.get_time()
+        await self.cluster.run_command(*arguments)
+        self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
+
+    async def hold_window(self, kind: str, region: str, replica: int | None = None) -> None:
+        """Leave the faults as they are for a random time, and until the required progress."""
+        record = self.client.record
+        window = Window(self.client.get_time(), math.inf, kind, region, replica)
+        first_index = len(record.exchanges)
+        if kind != "recovery":
+            await asyncio.sleep(self.random.uniform(0.5, 3))
+        while missing := list_missing_progress(window, record.exchanges[first_index:]):
+            if self.client.get_time() > window.start + PROGRESS_TIMEOUT_SECONDS:
+                break
+            await asyncio.sleep(0.2)
+            if kind == "recovery" and replica is not None:
+                call = Call("operator", region, "/readyz")
+                await self.client.send_call(call, replica, PROBE_TIMEOUT_SECONDS)
+        window.end = self.client.get_time()
+        record.windows.append(window)
+        if missing:
+            raise ClusterError(f"{window} timed out without {missing}")
+
+
+class RegionFaults(_Injector):
+    """The episodes of one region."""
+
+    def __init__(self, cluster: Cluster, client: Client, region: str) -> None:
+        """Seed the episodes of `region`."""
+        super().__init__(cluster, client, f"{region} {client.record.seed}")
+        self._region = region
+        self._replicas = range(client.replica_count)
+        self._minority = (client.replica_count - 1) // 2
+
+    async def run_episodes(self, end_time: float) -> None:
+        """Run a third of the episodes, so that the three regions cover all, then more."""
+        episodes: list[Callable[[list[int]], Awaitable[None]]] = [
+            self._kill_minority,
+            self._pause_minority,
+            self._isolate_minority,
+            self._wipe_minority,
+            self._restore_minority,
+            self._kill_majority,
+            self._pause_majority,
+            self._restart_leaders,
+            self._roll_back_quorum_member,
+            self._kill_region,
+            self._interrupt_catch_up,
+        ]
+        random.Random(self.client.record.seed).shuffle(episodes)
+        required = episodes[self.client.regions.index(self._region) :: len(self.client.regions)]
+        while required or self.client.get_time() < end_time:
+            episode = required.pop() if required else self.random.choice(episodes)
+            await episode(await self._list_leader_first())
+            await self.wait_until_ready()
+
+    async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
+        """Run the `dev` command `name` on each of `replicas`."""
+        for replica in replicas:
+            await self.run_command(name, self._region, str(replica))
+
+    async def wait_until_ready(self) -> None:
+        """Wait until every replica of the region is ready."""
+        await asyncio.gather(
+            *(self.hold_window("recovery", self._region, r) for r in self._replicas)
+        )
+
+    async def _list_leader_first(self) -> list[int]:
+        replicas = self.random.sample(self._replicas, len(self._replicas))
+        call = Call("operator", self._region, "/v1/status")
+        status = await self.client.send_call(call, replicas[0], PROBE_TIMEOUT_SECONDS)
+        leader = status.reply["leader"] if status.status == 200 else None
+        return sorted(replicas, key=lambda replica: replica != leader)
+
+    def _draw_minority(self, replicas: list[int]) -> list[int]:
+        """Return one replica or the largest minority, usually with the leader."""
+        first_index = self.random.choice((0, 0, 0, 1))
+        return replicas[first_index : first_index + self.random.choice((1, self._minority))]
+
+    async def _hold_region(self, kind: str) -> None:
+        await self.hold_window(kind, self._region)
+
+    async def _kill_minority(self, replicas: list[int]) -> None:
+        await self.apply_fault("kill", replicas[: self._minority])
+        await self._hold_region("minority_down")
+        await self.apply_fault("restart", replicas[: self._minority])
+
+    async def _pause_minority(self, replicas: list[int]) -> None:
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("pause", targets)
+        await self._hold_region("minority_down")
+        await self.apply_fault("resume", targets)
+
+    async def _isolate_minority(self, replicas: list[int]) -> None:
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("isolate", targets)
+        await asyncio.gather(
+            self._hold_region("minority_down"),
+            *(self.hold_window("isolated", self._region, replica) for replica in targets),
+        )
+        await self.apply_fault("rejoin", targets)
+
+    async def _wipe_minority(self, replicas: list[int]) -> None:
+        await self.apply_fault("wipe", self._draw_minority(replicas))
+        await self._hold_region("minority_down")
+
+    async def _restore_minority(self, replicas: list[int]) -> None:
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("save-disk", targets)
+        await self._hold_region("minority_down")
+        await self.apply_fault("restore-disk", targets)
+
+    async def _kill_majority(self, replicas: list[int]) -> None:
+        """Kill a majority, with or without the leader. Writes resume when one restarts."""
+        first_index = self.random.randrange(2)
+        targets = replicas[first_index : first_index + len(replicas) - self._minority]
+        await self.apply_fault("kill", targets)
+        await self._hold_region("no_majority")
+        await self.apply_fault("restart", targets[-1:])
+        await self._hold_region("minority_down")
+        await self.apply_fault("restart", targets[:-1])
+
+    async def _pause_majority(self, replicas: list[int]) -> None:
+        """Leave the leader running with a minority."""
+        await self.apply_fault("pause", replicas[self._minority :])
+        await self._hold_region("no_majority")
+        await self.apply_fault("resume", replicas[self._minority :])
+
+    async def _restart_leaders(self, replicas: list[int]) -> None:
+        for _ in range(4):
+            await self.apply_fault("restart", replicas[:1])
+            await asyncio.sleep(self.random.uniform(0.1, 1))
+            replicas = await self._list_leader_first()
+
+    async def _roll_back_quorum_member(self, replicas: list[int]) -> None:
+        """Leave a majority running in which only a restored disk ever had the latest writes."""
+        *killed, restored = replicas[: -self._minority]
+        lagging = replicas[-self._minority :]
+        await self.apply_fault("isolate", lagging)
+        await self.apply_fault("save-disk", [restored])
+        await self._hold_region("minority_down")
+        await self.apply_fault("kill", [*killed, restored])
+        await self.apply_fault("restore-disk", [restored])
+        await self.apply_fault("rejoin", lagging)
+        await self._hold_region("no_majority")
+        await self.apply_fault("restart", killed)
+
+    async def _interrupt_catch_up(self, replicas: list[int]) -> None:
+        """Restart any replicas while a minority catches up from empty or old disks."""
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("save-disk", targets)
+        await self._hold_region("minority_down")
+        for target in targets:
+            await self.apply_fault(self.random.choice(("wipe", "restore-disk")), [target])
+        for _ in range(3):
+            await asyncio.sleep(self.random.uniform(0, 0.4))
+            victims = self.random.sample(replicas, self.random.randint(1, len(replicas)))
+            await self.apply_fault("restart", victims)
+
+    async def _kill_region(self, replicas: list[int]) -> None:
+        await self.apply_fault("kill", replicas)
+        await asyncio.sleep(self.random.uniform(0, 3))
+        await self.apply_fault("restart", reversed(replicas))
+
+
+class LinkFaults(_Injector):
+    """The episodes of the links, and the outages that involve every region."""
+
+    def __init__(self, cluster: Cluster, client: Client) -> None:
+        """Seed the episodes."""
+        super().__init__(cluster, client, f"links {client.record.seed}")
+
+    async def run_outages(self) -> None:
+        """Cut one link, then all links, then kill one region."""
+        regions = self.client.regions
+        await self.run_command("cut", *self.random.sample(regions, 2))
+        await self._hold_regions("partial_outage", regions)
+        await self.run_command("cut")
+        await self._hold_regions("outage", regions)
+        await self.run_command("heal")
+        killed, *survivors = self.random.sample(regions, len(regions))
+        faults = RegionFaults(self.cluster, self.client, killed)
+        await faults.apply_fault("kill", range(self.client.replica_count))
+        await self._hold_regions("partial_outage", survivors)
+        await faults.apply_fault("restart", range(self.client.replica_count))
+        await faults.wait_until_ready()
+
+    async def run_episodes(self, end_time: float) -> None:
+        """Run every episode in random order, and repeat until `end_time`."""
+        episodes = [self._cut_link, self._cut_one_way, self._degrade_link, self._swing_round_trip]
+        for index in count():
+            if index >= len(episodes) and self.client.get_time() > end_time:
+                return
+            if index % len(episodes) == 0:
+                self.random.shuffle(episodes)
+            await episodes[index % len(episodes)](self.random.sample(self.client.regions, 2))
+            await self.run_command("heal")
+            await self.run_command("set-link", "--rtt-ms=180", "--jitter-ms=0", "--loss-percent=0")
+            await asyncio.sleep(self.random.uniform(0, 2))
+
+    async def _hold_regions(self, kind: str, regions: list[str]) -> None:
+        await asyncio.gather(*(self.hold_window(kind, region) for region in regions))
+
+    async def _cut_link(self, link: list[str]) -> None:
+        await self.run_command("cut", *self.random.choice((link, [])))
+        await asyncio.sleep(self.random.uniform(1, 6))
+
+    async def _cut_one_way(self, link: list[str]) -> None:
+        await self.run_command("cut", *link, "--one-way")
+        await asyncio.sleep(self.random.uniform(1, 6))
+
+    async def _degrade_link(self, link: list[str]) -> None:
+        loss = f"--loss-percent={self.random.choice((2, 10, 30))}"
+        await self.run_command("set-link", *link, loss, "--rtt-ms=350", "--jitter-ms=100")
+        await asyncio.sleep(self.random.uniform(2, 6))
+
+    async def _swing_round_trip(self, link: list[str]) -> None:
+        """Cross the 500 ms threshold between link modes in both directions."""
+        for round_trip_ms, max_seconds in ((700, 6), (380, 2), (520, 2)):
+            await self.run_command("set-link", *link, f"--rtt-ms={round_trip_ms}")
+            await asyncio.sleep(self.random.uniform(max_seconds / 2, max_seconds))

@@ -1,0 +1,109 @@
+"""After the faults: resolves unknown outcomes, and reads what the checks need to be exact.
+
+The proofs of all cross-region transfers give the position of every credit, refusal, release and
+refund. With the receipts, the record then has every event that changed a balance.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+from .client import Call, Client
+from .cluster import ClusterError
+from .history import Key, build_history, get_region
+from .record import Exchange
+from .workload import send_until_answered
+
+CONCURRENCY = 24
+LOOKUP_SIZE = 2_000
+RESOLUTION_TIMEOUT_SECONDS = 120
+
+
+async def read_final_state(client: Client) -> None:
+    """Record the final answer to every write, every balance, and every checkpoint."""
+    await _resend_writes(client)
+    await _wait_until_resolved(client)
+    client.is_final = True
+    history = build_history(client.record)
+    transfers = history.list_transfers()
+    accounts = sorted(history.list_accounts())
+    for replica in range(client.replica_count):
+        await _send_calls(client, _build_lookups(transfers, accounts), replica)
+    recorded = [key for key in transfers if key in history.first_events]
+    held = [key for key in recorded if history.first_events[key].event.kind == "hold"]
+    await _send_calls(client, map(_build_proof_call, {*held, *recorded[::10]}))
+    await _read_checkpoints(client, recorded[0])
+
+
+async def _send_calls(client: Client, calls: Iterable[Call], replica: int | None = None) -> None:
+    iterator = iter(calls)
+
+    async def send_remaining() -> None:
+        for call in iterator:
+            await send_until_answered(client, call, replica)
+
+    await asyncio.gather(*(send_remaining() for _ in range(CONCURRENCY)))
+
+
+async def _resend_writes(client: Client) -> None:
+    """Resend the writes whose outcome is unknown, and those that have no lookup."""
+    history = build_history(client.record)
+    calls = []
+    for key, attempts in history.attempts.items():
+        if attempts[0].request.kind != "transfer" or not any(
+            attempt.result for attempt in attempts
+        ):
+            for attempt in {a.request: a for a in attempts if a.may_have_effect}.values():
+                path = attempt.exchange.path.partition("/batch")[0]
+                calls.append(
+                    Call(attempt.exchange.credential, key.region, path, attempt.body, "POST")
+                )
+    await _send_calls(client, calls)
+
+
+async def _read_report(client: Client, region: str, path: str) -> Exchange:
+    return await send_until_answered(client, Call("auditor", region, path))
+
+
+async def _wait_until_resolved(client: Client) -> None:
+    """Wait until every region has a checkpoint that covers all writes and has nothing held."""
+    heights = {
+        region: max(events)[0] for region, events in build_history(client.record).chains.items()
+    }
+    deadline = client.get_time() + RESOLUTION_TIMEOUT_SECONDS
+    for region in client.regions:
+        while True:
+            checkpoint = (await _read_report(client, region, "/v1/checkpoints/latest")).reply
+            if all(
+                checkpoint["heads"][name]["height"] >= height for name, height in heights.items()
+            ) and not any(float(totals["held"]) for totals in checkpoint["totals"].values()):
+                break
+            if client.get_time() > deadline:
+                raise ClusterError(f"{region} has no checkpoint without holds: {checkpoint}")
+            await asyncio.sleep(0.3)
+
+
+def _build_lookups(transfers: list[Key], accounts: list[str]) -> Iterable[Call]:
+    for region, sender in sorted({(key.region, key.sender) for key in transfers}):
+        ids = [key.id for key in transfers if (key.region, key.sender) == (region, sender)]
+        for start in range(0, len(ids), LOOKUP_SIZE):
+            body = {"ids": ids[start : start + LOOKUP_SIZE]}
+            yield Call(sender, region, "/v1/transfers/lookup", body, "POST")
+    for region in sorted(set(map(get_region, accounts))):
+        body = {"ids": [account for account in accounts if get_region(account) == region]}
+        yield Call("auditor", region, "/v1/accounts/lookup", body, "POST")
+
+
+def _build_proof_call(key: Key, query: str = "") -> Call:
+    return Call(key.sender, key.region, f"/v1/transfers/{key.id}/proof{query}")
+
+
+async def _read_checkpoints(client: Client, first_transfer: Key) -> None:
+    """Read each checkpoint from each region, and its leaf from a proof of `first_transfer`."""
+    for region in client.regions:
+        await _read_report(client, region, "/v1/reconciliation")
+        latest = (await _read_report(client, region, "/v1/checkpoints/latest")).reply["number"]
+        numbers = range(1, latest + 1)
+        calls = [Call("auditor", region, f"/v1/checkpoints/{number}") for number in numbers]
+        if region == first_transfer.region:
+            calls += [_build_proof_call(first_transfer, f"?checkpoint={n}") for n in numbers]
+        await _send_calls(client, calls)

@@ -1,0 +1,38 @@
+"""What a region must get done within a window, although faults are in effect.
+
+The fault schedule keeps the faults in place until `list_missing_progress` is empty or a timeout
+expires. No check therefore depends on the speed of the machine.
+"""
+
+from collections.abc import Iterable
+
+from .record import Exchange, Window
+
+REQUIRED_PROGRESS = {
+    "minority_down": {"settled transfer", "local read"},
+    "outage": {"settled transfer", "held transfer", "local read", "remote read"},
+    "partial_outage": {"new checkpoints"},
+    "recovery": {"ready"},
+}
+# A few checkpoints may have been committed before the fault and learned after it.
+NEW_CHECKPOINT_COUNT = 3
+
+
+def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list[str]:
+    """Return the kinds of progress that `window` requires and `exchanges` do not show."""
+    observed = set()
+    checkpoint_numbers = []
+    for exchange in exchanges:
+        if exchange.status != 200 or not window.contains_exchange(exchange):
+            continue
+        if exchange.is_first_attempt:
+            observed.add(f"{exchange.reply['status']} transfer")
+        elif exchange.method == "GET" and exchange.path.startswith("/v1/accounts/"):
+            observed.add("remote read" if "checkpoint" in exchange.reply else "local read")
+        elif exchange.path == "/v1/checkpoints/latest":
+            checkpoint_numbers.append(exchange.reply["number"])
+            if max(checkpoint_numbers) - min(checkpoint_numbers) >= NEW_CHECKPOINT_COUNT:
+                observed.add("new checkpoints")
+        elif exchange.path == "/readyz":
+            observed.add("ready")
+    return sorted(REQUIRED_PROGRESS.get(window.kind, set()) - observed)

@@ -1,0 +1,97 @@
+"""The record of a run: everything that was sent and received, and every fault, with times.
+
+The checks read nothing else, so a saved record can be checked again. Times are seconds of one
+monotonic clock. An exchange's interval contains the time at which the cluster handled it.
+"""
+
+import json
+import lzma
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeAlias
+
+Json: TypeAlias = Any
+
+# Values of `Exchange.status` when there is no HTTP reply.
+NO_REPLY = 0
+NOT_SENT = -1
+
+
+@dataclass
+class Exchange:
+    """One HTTP request and its reply."""
+
+    start: float
+    end: float
+    credential: str
+    region: str
+    replica: int
+    path: str
+    body: Json = None
+    method: str = "GET"
+    status: int = NO_REPLY
+    reply: Json = None
+    is_final: bool = False  # Sent after the load and all faults ended.
+    expected_status: int | None = None  # Set for a deliberately invalid request.
+    is_first_attempt: bool = False  # Carries an id that was never sent before.
+
+    def __str__(self) -> str:
+        """Identify the exchange in a violation message."""
+        return (
+            f"[{self.start:.3f}-{self.end:.3f} s] {self.credential} {self.method} {self.path} "
+            f"at {self.region}-{self.replica} -> {self.status}"
+        )
+
+
+@dataclass
+class Fault:
+    """One `zledger dev` command."""
+
+    start: float
+    end: float
+    arguments: list[str]
+
+
+@dataclass
+class Window:
+    """An interval in which the faults in effect require a behaviour of a region."""
+
+    start: float
+    end: float
+    kind: str  # no_majority, isolated, minority_down, outage, partial_outage or recovery
+    region: str
+    replica: int | None = None
+
+    def contains_exchange(self, exchange: Exchange) -> bool:
+        """Return whether `exchange` went to this window's replicas and lies entirely within it."""
+        return (
+            self.start <= exchange.start <= exchange.end <= self.end
+            and exchange.region == self.region
+            and self.replica in (None, exchange.replica)
+        )
+
+
+@dataclass
+class Record:
+    """One run."""
+
+    seed: int
+    trust_root: Json = None
+    exchanges: list[Exchange] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    windows: list[Window] = field(default_factory=list)
+    crashes: list[Json] = field(default_factory=list)  # Replicas that exited by themselves.
+    errors: list[str] = field(default_factory=list)  # What kept the run from completing.
+
+
+def save_record(record: Record, path: Path) -> None:
+    """Write `record` as xz-compressed JSON."""
+    path.write_bytes(lzma.compress(json.dumps(record, default=vars).encode(), preset=1))
+
+
+def load_record(path: Path) -> Record:
+    """Read a record that `save_record` wrote."""
+    fields = json.loads(lzma.decompress(path.read_bytes()))
+    for name, item_type in (("exchanges", Exchange), ("faults", Fault), ("windows", Window)):
+        fields[name] = [item_type(**item) for item in fields[name]]
+    return Record(**fields)

@@ -1,0 +1,301 @@
+"""An open-loop mix of every kind of request, each to a random replica.
+
+There are few accounts and their balances are small, so that requests contend and both acceptance
+and rejection depend on their order.
+"""
+
+import asyncio
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from itertools import count
+from uuid import UUID
+
+from .client import Call, Client
+from .cluster import ClusterError
+from .formats import STATUS_CHANGES
+from .history import get_owner, get_region
+from .money import format_amount
+from .record import Exchange, Json
+
+STABLE_ACCOUNT_COUNT = 6  # For each bank. The first of each currency is hot.
+VOLATILE_ACCOUNT_COUNT = 4  # For each region. These are frozen, closed and replaced.
+UNKNOWN_ACCOUNT_NUMBER = 99_999_999
+OPENING_BALANCE = 4_000
+MAX_AMOUNT = 1_000
+MAX_IN_FLIGHT_PER_REGION = 300
+ANSWER_TIMEOUT_SECONDS = 60
+
+
+def get_currency(account: str) -> str:
+    """Return the currency in which the workload opens `account`."""
+    return "JPY" if int(account.split(":")[2]) % 3 == 0 else "EUR"
+
+
+async def send_until_answered(client: Client, call: Call, replica: int | None = None) -> Exchange:
+    """Resend `call` to `replica`, or to each in turn, until it has a definite answer."""
+    deadline = client.get_time() + ANSWER_TIMEOUT_SECONDS
+    for attempt in count(len(client.record.exchanges)):
+        index = attempt % client.replica_count if replica is None else replica
+        exchange = await client.send_call(call, index)
+        if exchange.status in (200, 404, 409):
+            return exchange
+        if client.get_time() > deadline:
+            break
+        await asyncio.sleep(0.2)
+    raise ClusterError(f"no answer in {ANSWER_TIMEOUT_SECONDS} s: {exchange}: {exchange.reply}")
+
+
+class Workload:
+    """Generates the requests of all banks, the treasury and the auditor."""
+
+    def __init__(self, client: Client, seed: int) -> None:
+        """Choose the accounts without opening them."""
+        self.is_stopped = False
+        self._client = client
+        self._random = random.Random(f"workload {seed}")
+        self._numbers = count(1_000)
+        self._highest_checkpoints: Counter[str] = Counter()
+        self._stable = {
+            region: [
+                f"{region}:{bank}:{number}"
+                for number in range(1, STABLE_ACCOUNT_COUNT + 1)
+                for bank in banks
+            ]
+            for region, banks in client.banks.items()
+        }
+        self._volatile: dict[str, list[str]] = {region: [] for region in client.regions}
+        self._transfers: dict[str, list[Json]] = {region: [] for region in client.regions}
+
+    async def open_accounts(self, region: str) -> None:
+        """Open and fund the stable accounts of `region`, and send its first transfer."""
+        accounts = self._stable[region]
+        calls = []
+        for bank in self._client.banks[region]:
+            owner = f"bank-{bank}"
+            items = [
+                {"id": a, "currency": get_currency(a)} for a in accounts if get_owner(a) == owner
+            ]
+            calls.append(Call(owner, region, "/v1/accounts/batch", {"items": items}, "POST"))
+        for currency in ("EUR", "JPY"):
+            amount = format_amount(OPENING_BALANCE, currency)
+            items = [
+                {"account": a, "amount": amount} for a in accounts if get_currency(a) == currency
+            ]
+            body = {"id": self._draw_id(), "currency": currency, "items": items}
+            calls.append(Call("treasury", region, "/v1/issuances/bulk", body, "POST"))
+        transfer = self._draw_transfer(accounts[0]) | {"credit_account": accounts[1]}
+        for call in [*calls, self._build_transfer_call(transfer)]:
+            await send_until_answered(self._client, call)
+
+    async def run_region(self, region: str, requests_per_second: float) -> None:
+        """Start operations in `region` at Poisson arrivals until `is_stopped` is set."""
+        weights: dict[Callable[[str], Awaitable[None]], float] = {
+            self._send_transfer: 24,
+            self._send_batch: 2,
+            self._send_racing_copies: 2,
+            self._resend_transfer: 4,
+            self._change_supply: 2,
+            self._change_account: 3,
+            self._send_invalid_request: 1,
+            self._read_local_account: 20,
+            self._look_up_accounts: 4,
+            self._read_transfer: 12,
+            self._read_remote_account: 14,
+            self._read_proof: 3,
+            self._read_report: 7,
+        }
+        in_flight: set[asyncio.Task[None]] = set()
+
+        async def run_operation() -> None:
+            await self._random.choices(list(weights), list(weights.values()))[0](region)
+
+        async with asyncio.TaskGroup() as group:
+            while not self.is_stopped:
+                if len(in_flight) < MAX_IN_FLIGHT_PER_REGION:
+                    task = group.create_task(run_operation())
+                    in_flight.add(task)
+                    task.add_done_callback(in_flight.discard)
+                await asyncio.sleep(self._random.expovariate(requests_per_second))
+
+    def _draw_chance(self, probability: float) -> bool:
+        return self._random.random() < probability
+
+    def _draw_id(self) -> str:
+        return str(UUID(int=self._random.getrandbits(128), version=4))
+
+    def _draw_other_region(self, region: str) -> str:
+        return self._random.choice([other for other in self._client.regions if other != region])
+
+    def _draw_account(self, region: str, currency: str | None = None) -> str:
+        if self._draw_chance(0.03):
+            return f"{region}:{self._client.banks[region][0]}:{UNKNOWN_ACCOUNT_NUMBER}"
+        if self._volatile[region] and self._draw_chance(0.15):
+            return self._random.choice(self._volatile[region])
+        accounts = [a for a in self._stable[region] if currency in (None, get_currency(a))]
+        return accounts[0] if self._draw_chance(0.3) else self._random.choice(accounts)
+
+    def _draw_transfer(self, debit_account: str) -> Json:
+        region, currency = get_region(debit_account), get_currency(debit_account)
+        destination = self._draw_other_region(region) if self._draw_chance(0.4) else region
+        credit_account = debit_account
+        while credit_account == debit_account:
+            credit_account = self._draw_account(destination, currency)
+        amount = 10**12 if self._draw_chance(0.03) else self._random.randint(1, MAX_AMOUNT)
+        transfer = {
+            "id": self._draw_id(),
+            "debit_account": debit_account,
+            "credit_account": credit_account,
+            "amount": format_amount(amount, currency),
+            "currency": currency,
+        }
+        if self._draw_chance(0.2):
+            transfer["reference"] = f"Rechnung Nº {self._random.getrandbits(20)}"
+        if self._draw_chance(0.15):
+            deadline = datetime.now(UTC) + timedelta(seconds=self._random.uniform(-0.5, 3))
+            transfer["deadline"] = deadline.isoformat(timespec="milliseconds")
+        self._transfers[region].append(transfer)
+        return transfer
+
+    def _draw_earlier_transfer(self, region: str) -> Json:
+        window_size = self._random.choice((3, 30, 300, 100_000))
+        return self._random.choice(self._transfers[region][-window_size:])
+
+    @staticmethod
+    def _build_transfer_call(transfer: Json) -> Call:
+        account = transfer["debit_account"]
+        return Call(get_owner(account), get_region(account), "/v1/transfers", transfer, "POST")
+
+    async def _send_call(self, call: Call) -> Exchange:
+        return await self._client.send_call(
+            call, self._random.randrange(self._client.replica_count)
+        )
+
+    async def _send_with_retries(self, call: Call) -> None:
+        exchange = await self._send_call(call)
+        while exchange.status not in (200, 409) and not self.is_stopped and self._draw_chance(0.6):
+            exchange = await self._send_call(replace(call, is_first_attempt=False))
+
+    async def _send_transfer(self, region: str) -> None:
+        call = self._build_transfer_call(self._draw_transfer(self._draw_account(region)))
+        await self._send_with_retries(replace(call, is_first_attempt=True))
+
+    async def _send_batch(self, region: str) -> None:
+        """Send new transfers, mixed with resends and conflicts, also of the batch's own items."""
+        owner = get_owner(self._draw_account(region))
+        accounts = [account for account in self._stable[region] if get_owner(account) == owner]
+        items = []
+        for _ in range(self._random.randint(1, 12)):
+            items.append(self._draw_transfer(self._random.choice(accounts)))
+            earlier = self._draw_earlier_transfer(region)
+            if get_owner(earlier["debit_account"]) == owner and self._draw_chance(0.4):
+                items.append(earlier | ({"reference": "batch"} if self._draw_chance(0.3) else {}))
+        path = "/v1/transfers/batch" + self._random.choice(("", "?receipts=shared"))
+        await self._send_with_retries(Call(owner, region, path, {"items": items}, "POST"))
+
+    async def _send_racing_copies(self, region: str) -> None:
+        """Send one id with two bodies, twice each, at once."""
+        transfer = self._draw_transfer(self._draw_account(region))
+        rival = transfer | {"amount": format_amount(MAX_AMOUNT + 1, transfer["currency"])}
+        calls = [self._build_transfer_call(body) for body in (transfer, rival, rival, transfer)]
+        await asyncio.gather(*map(self._send_with_retries, calls))
+
+    async def _resend_transfer(self, region: str) -> None:
+        """Resend a transfer, or reuse its id for another one of the same or another bank."""
+        transfer = self._draw_earlier_transfer(region)
+        if self._draw_chance(0.3):
+            transfer_id = transfer["id"]
+            transfer = self._draw_transfer(self._draw_account(region))
+            transfer["id"] = transfer_id
+        await self._send_call(self._build_transfer_call(transfer))
+
+    async def _change_supply(self, region: str) -> None:
+        account = self._draw_account(region)
+        currency = get_currency(account)
+        amount = format_amount(self._random.randint(1, 2 * MAX_AMOUNT), currency)
+        body: Json = {
+            "id": self._draw_id(),
+            "account": account,
+            "amount": amount,
+            "currency": currency,
+        }
+        path = self._random.choice(("/v1/issuances", "/v1/issuances/batch", "/v1/redemptions"))
+        body = {"items": [body]} if path.endswith("batch") else body
+        await self._send_with_retries(Call("treasury", region, path, body, "POST"))
+
+    async def _change_account(self, region: str) -> None:
+        accounts = self._volatile[region]
+        if len(accounts) < VOLATILE_ACCOUNT_COUNT:
+            await self._open_volatile_account(region)
+            return
+        account = self._random.choice(accounts)
+        if self._draw_chance(0.2):
+            accounts.remove(account)
+        credential = "operator" if self._draw_chance(0.3) else get_owner(account)
+        path = f"/v1/accounts/{account}/{self._random.choice(STATUS_CHANGES)}"
+        await self._send_with_retries(
+            Call(credential, region, path, {"id": self._draw_id()}, "POST")
+        )
+
+    async def _open_volatile_account(self, region: str) -> None:
+        """An opening has no id, so the position of one with an unknown outcome stays unknown.
+
+        Such an account is never used.
+        """
+        bank = self._random.choice(self._client.banks[region])
+        account = f"{region}:{bank}:{next(self._numbers)}"
+        body = {"id": account, "currency": get_currency(account)}
+        exchange = await self._send_call(Call(f"bank-{bank}", region, "/v1/accounts", body, "POST"))
+        if exchange.status == 200:
+            self._volatile[region].append(account)
+
+    async def _send_invalid_request(self, region: str) -> None:
+        call = self._build_transfer_call(self._draw_transfer(self._draw_account(region)))
+        invalid_item = call.body | {"id": self._draw_id()}
+        invalid_item["credit_account"] = invalid_item["debit_account"]
+        other_region = self._draw_other_region(region)
+        other_bank = f"bank-{self._client.banks[other_region][0]}"
+        batch = {"items": [call.body, invalid_item]}
+        choices = [
+            replace(call, credential=credential, expected_status=403)
+            for credential in (other_bank, "auditor", "operator")
+        ] + [
+            replace(call, region=other_region, expected_status=400),
+            replace(call, path="/v1/transfers/batch", body=batch, expected_status=400),
+        ]
+        await self._send_call(self._random.choice(choices))
+
+    async def _read_local_account(self, region: str) -> None:
+        account = self._draw_account(region)
+        await self._send_call(Call(get_owner(account), region, f"/v1/accounts/{account}"))
+
+    async def _look_up_accounts(self, region: str) -> None:
+        ids = self._random.sample(self._stable[region] + self._volatile[region], 6)
+        await self._send_call(Call("auditor", region, "/v1/accounts/lookup", {"ids": ids}, "POST"))
+
+    async def _read_remote_account(self, region: str) -> None:
+        account = self._draw_account(self._draw_other_region(region))
+        owner, path = get_owner(account), f"/v1/accounts/{account}"
+        if self._draw_chance(0.3):
+            path += f"?min_checkpoint={self._highest_checkpoints[owner]}"
+        exchange = await self._send_call(Call(owner, region, path))
+        if exchange.status in (200, 404):
+            number = exchange.reply.get("checkpoint", 0)
+            self._highest_checkpoints[owner] = max(self._highest_checkpoints[owner], number)
+
+    async def _read_transfer(self, region: str, suffix: str = "") -> None:
+        """Read a transfer at its source, or sometimes at its destination."""
+        transfer = self._draw_earlier_transfer(region)
+        side = transfer["credit_account" if self._draw_chance(0.3) else "debit_account"]
+        bank = transfer["debit_account"].split(":")[1]
+        path = f"/v1/transfers/{transfer['id']}{suffix}?bank={bank}"
+        await self._send_call(Call("auditor", get_region(side), path))
+
+    async def _read_proof(self, region: str) -> None:
+        await self._read_transfer(region, "/proof")
+
+    async def _read_report(self, region: str) -> None:
+        paths = ("/v1/checkpoints/latest", "/v1/reconciliation", "/v1/status")
+        await self._send_call(Call("auditor", region, self._random.choices(paths, (4, 1, 2))[0]))
