@@ -6,11 +6,13 @@
 
 mod balances;
 mod checkpoints;
+mod linearizability;
 mod order;
 mod outcomes;
 mod reads;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod violation;
 
 use self::order::{IncomingCredit, Order};
@@ -29,20 +31,28 @@ pub(crate) fn check_history(layout: &AccountLayout, history: &History) -> Violat
         outcomes::check_outcomes(layout, &history.regions[region], &order, &mut violations);
         (order, violations)
     });
-    let (orders, mut findings): (Vec<_>, Vec<_>) = orders.into_iter().unzip();
+    let (orders, findings): (Vec<_>, Vec<_>) = orders.into_iter().unzip();
 
-    findings.extend(map_regions(region_count, |region| {
+    let replays = map_regions(region_count, |region| {
         let mut violations = Violations::default();
         let credits = IncomingCredit::collect(&orders, region);
-        let order = &orders[region];
-        let timelines =
-            balances::replay_region(layout, history, region, order, &credits, &mut violations);
-        reads::check_reads(layout, history, region, order, &timelines, &mut violations);
-        violations
-    }));
+        balances::replay_region(
+            layout,
+            history,
+            region,
+            &orders[region],
+            &credits,
+            &mut violations,
+        );
+        let timelines = timeline::build_timelines(layout, history, &orders, region);
+        reads::check_remote_reads(layout, history, region, &orders, &timelines, &mut violations);
+        (timelines, violations)
+    });
+    let (timelines, replay_findings): (Vec<_>, Vec<_>) = replays.into_iter().unzip();
 
     let mut violations = Violations::default();
-    findings.into_iter().for_each(|found| violations.merge(found));
+    findings.into_iter().chain(replay_findings).for_each(|found| violations.merge(found));
+    linearizability::check_linearizability(layout, history, &orders, &timelines, &mut violations);
     checkpoints::check_checkpoints(layout, history, &mut violations);
     violations
 }

@@ -57,6 +57,7 @@ fn check_replies(
 ) {
     let id = record.transfer.id;
     let was_held = record.transfer.is_cross_region() && !matches!(last.status, Status::Rejected(_));
+    let final_at = order.find_first_reply(record, |status| status != Status::Held);
     for reply in order.iter_replies(record) {
         let Some(outcome) = reply.outcome else {
             if order.find_first_reply(record, |_| true) < reply.invoked_at {
@@ -67,10 +68,7 @@ fn check_replies(
             continue;
         };
         let is_status_valid = outcome.status == last.status
-            || (outcome.status == Status::Held
-                && was_held
-                && reply.invoked_at
-                    <= order.find_first_reply(record, |status| status != Status::Held));
+            || (outcome.status == Status::Held && was_held && reply.invoked_at <= final_at);
         if outcome.position != last.position || !is_status_valid {
             let time = reply.completed_at;
             let description =

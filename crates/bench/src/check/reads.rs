@@ -1,99 +1,24 @@
-//! Checks account reads against the replayed timelines (P4).
-
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::ops::RangeInclusive;
+//! Checks reads of other regions' accounts (P4).
 
 use foldhash::HashMap;
 
-use super::balances::{Timeline, Timelines};
 use super::order::Order;
+use super::timeline::{APPLIED, Bounds, Timelines};
 use super::{ViolationKind, Violations};
-use crate::accounts::{Account, AccountLayout};
+use crate::accounts::AccountLayout;
 use crate::history::{AccountRead, Balance, Checkpoint, History, RegionHistory};
 
-/// A lower bound on the state that a read saw, and therefore on what later reads may see.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Progress {
-    transfer_count: usize,
-    unordered: i64,
-}
-
-/// Checks the reads of `region`'s accounts, and the checkpoint numbers that `region` served.
-pub fn check_reads(
+/// Checks the remote reads of `region`'s accounts, and the checkpoint numbers that `region` served.
+pub fn check_remote_reads(
     layout: &AccountLayout,
     history: &History,
     region: usize,
-    order: &Order,
+    orders: &[Order],
     timelines: &Timelines,
     violations: &mut Violations,
 ) {
-    check_local_reads(layout, &history.regions[region], order, timelines, violations);
     check_checkpoint_numbers(&layout.region_names[region], &history.regions[region], violations);
-    check_remote_balances(layout, history, region, order, timelines, violations);
-}
-
-/// Visits reads by invocation time, giving each the earliest state that explains it. No other
-/// choice leaves more room for the reads that start after it completes.
-fn check_local_reads(
-    layout: &AccountLayout,
-    history: &RegionHistory,
-    order: &Order,
-    timelines: &Timelines,
-    violations: &mut Violations,
-) {
-    let mut reads: Vec<&AccountRead> = history.local_reads.iter().collect();
-    reads.sort_unstable_by_key(|read| read.invoked_at);
-    let mut in_flight = BinaryHeap::<Reverse<(u64, Account, Progress)>>::new();
-    let mut min_transfer_count = 0;
-    let mut min_unordered = HashMap::<Account, i64>::default();
-    for read in reads {
-        while let Some(&Reverse((completed_at, account, seen))) = in_flight.peek()
-            && completed_at < read.invoked_at
-        {
-            in_flight.pop();
-            min_transfer_count = seen.transfer_count.max(min_transfer_count);
-            let unordered = min_unordered.entry(account).or_default();
-            *unordered = seen.unordered.max(*unordered);
-        }
-        let timeline = &timelines[&read.account];
-        let first = order.count_certain(read.invoked_at).max(min_transfer_count);
-        let last = order.count_possible(read.completed_at);
-        let seen_unordered = min_unordered.get(&read.account).copied().unwrap_or(0);
-        let certain_unordered = timeline.certain_credits.get_sum_before(read.invoked_at);
-        match explain_read(read, timeline, first..=last, seen_unordered.max(certain_unordered)) {
-            Some(seen) => in_flight.push(Reverse((read.completed_at, read.account, seen))),
-            None => report_read(layout, read, ViolationKind::NonLinearizableRead, violations),
-        }
-    }
-}
-
-/// Returns the least progress among the states that explain `read`, which must have applied a
-/// number of transfers in `transfer_counts` and unordered credits of at least `min_unordered`.
-fn explain_read(
-    read: &AccountRead,
-    timeline: &Timeline,
-    transfer_counts: RangeInclusive<usize>,
-    min_unordered: i64,
-) -> Option<Progress> {
-    let balance =
-        read.balance.filter(|balance| balance.available >= 0 && !transfer_counts.is_empty())?;
-    let find_end =
-        |count| timeline.versions.partition_point(|version| version.transfer_count <= count);
-    let versions = &timeline.versions
-        [find_end(*transfer_counts.start()) - 1..find_end(*transfer_counts.end())];
-    let possible_credits = timeline.possible_credits.get_sum_before(read.completed_at + 1);
-    let explanations = versions.iter().filter_map(|version| {
-        let unordered = balance.available.saturating_sub(version.ordered);
-        let max_unordered = possible_credits.saturating_add(version.refundable);
-        let fits = (min_unordered..=max_unordered).contains(&unordered)
-            && (0..=version.holds).contains(&balance.held);
-        fits.then_some(Progress { transfer_count: version.transfer_count, unordered })
-    });
-    explanations.reduce(|first, other| Progress {
-        unordered: first.unordered.min(other.unordered),
-        ..first
-    })
+    check_remote_balances(layout, history, region, orders, timelines, violations);
 }
 
 /// Checks that the readable checkpoint of one region never decreases, across all of its clients.
@@ -131,7 +56,7 @@ fn check_remote_balances(
     layout: &AccountLayout,
     history: &History,
     region: usize,
-    order: &Order,
+    orders: &[Order],
     timelines: &Timelines,
     violations: &mut Violations,
 ) {
@@ -143,8 +68,11 @@ fn check_remote_balances(
         let first_answer =
             *first_answers.entry((read.account, remote.checkpoint)).or_insert(read.balance);
         let explanation = find_checkpoint(checkpoints, remote.checkpoint).and_then(|checkpoint| {
-            let transfer_count = order.count_through_height(checkpoint.heights[region]);
-            explain_read(read, &timelines[&read.account], transfer_count..=transfer_count, 0)
+            let heights = orders.iter().zip(&checkpoint.heights);
+            let counts = heights.map(|(order, &height)| order.count_through_height(height));
+            let mut allowed = Bounds::from_counts(region, counts);
+            allowed.0[APPLIED].0 = allowed.0[APPLIED].1;
+            timelines[&read.account].explain_balance(read.balance?, &allowed)
         });
         if explanation.is_none() || first_answer != read.balance {
             report_read(layout, read, ViolationKind::WrongRemoteRead, violations);
@@ -157,7 +85,7 @@ fn find_checkpoint(checkpoints: &[Checkpoint], number: u64) -> Option<&Checkpoin
     Some(&checkpoints[index])
 }
 
-fn report_read(
+pub fn report_read(
     layout: &AccountLayout,
     read: &AccountRead,
     kind: ViolationKind,

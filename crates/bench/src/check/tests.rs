@@ -179,7 +179,9 @@ fn accepts_either_state_during_a_concurrent_write_or_an_uncertain_credit() {
 #[test]
 fn detects_a_lost_transfer() {
     assert_violations(&[LostTransfer], |fixture| fixture.transfers[OVERDRAFT].final_outcome = None);
-    assert_violations(&[LostTransfer], |fixture| fixture.add_observation(LOCAL, 150, None));
+    assert_violations(&[LostTransfer, NonLinearizableRead], |fixture| {
+        fixture.add_observation(LOCAL, 150, None)
+    });
 }
 
 #[test]
@@ -193,7 +195,7 @@ fn detects_a_changed_outcome() {
     assert_violations(&[ChangedOutcome], |fixture| {
         fixture.add_observation(TO_CLOSED, 900, Some(Status::Settled))
     });
-    assert_violations(&[ChangedOutcome], |fixture| {
+    assert_violations(&[ChangedOutcome, NonLinearizableRead], |fixture| {
         fixture.add_observation(OUTGOING, 250, Some(Status::Settled));
         fixture.add_observation(OUTGOING, 260, Some(Status::Held));
     });
@@ -305,6 +307,89 @@ fn detects_a_read_that_goes_back_in_time() {
         fixture.add_observation(INCOMING, 520, Some(Status::Settled));
         fixture.add_read(2, 530, 1000, 0);
     });
+}
+
+#[test]
+fn detects_balances_that_no_prefix_of_a_channel_explains() {
+    // Part of a hold; a hold that overtook the one before it; a refund that left the hold in place;
+    // a hold released without its refund; part of a credit.
+    for (index, available, held) in
+        [(0, 400, 450), (0, 700, 200), (0, 700, 300), (0, 400, 0), (2, 1250, 0)]
+    {
+        assert_violations(&[NonLinearizableRead], |fixture| {
+            fixture.add_read(index, 550, available, held)
+        });
+    }
+}
+
+#[test]
+fn detects_a_held_balance_that_goes_back_in_time() {
+    for (helds, expected) in [([500, 300], &[][..]), ([300, 500], &[NonLinearizableRead])] {
+        assert_violations(expected, |fixture| {
+            fixture.add_read(0, 320, 400, helds[0]);
+            fixture.add_read(0, 330, 400, helds[1]);
+        });
+    }
+}
+
+/// Expects that `earlier` and `later` are valid in this order, and only in this order.
+#[track_caller]
+fn assert_order_matters(
+    time: Timestamp,
+    earlier: impl Fn(&mut Fixture, Timestamp),
+    later: impl Fn(&mut Fixture, Timestamp),
+) {
+    for (offsets, expected) in [([0, 2], &[][..]), ([2, 0], &[NonLinearizableRead])] {
+        assert_violations(expected, |fixture| {
+            earlier(fixture, time + offsets[0]);
+            later(fixture, time + offsets[1]);
+        });
+    }
+}
+
+#[test]
+fn detects_status_reads_that_contradict_other_reads() {
+    let observe = |transfer, status| {
+        move |fixture: &mut Fixture, time| fixture.add_observation(transfer, time, status)
+    };
+    let read = |index, available, held| {
+        move |fixture: &mut Fixture, time| fixture.add_read(index, time, available, held)
+    };
+    let (held, refunded) = (Some(Status::Held), Some(Status::Refunded(Reason::AccountClosed)));
+    assert_order_matters(102, observe(LOCAL, None), read(1, 1100, 0));
+    assert_order_matters(250, observe(OUTGOING, held), read(0, 700, 0));
+    assert_order_matters(250, read(0, 700, 200), observe(OUTGOING, Some(Status::Settled)));
+    assert_order_matters(350, observe(OUTGOING, held), observe(TO_CLOSED, refunded));
+}
+
+#[test]
+fn detects_reads_that_contradict_another_region() {
+    let read_payee = |available| {
+        move |fixture: &mut Fixture, time| {
+            let read =
+                AccountRead { account: get_fra_account(0), ..build_read(0, time, available, 0) };
+            fixture.history.regions[1].local_reads.push(read);
+        }
+    };
+    // A release follows its credit, and a credit follows its hold.
+    assert_order_matters(250, read_payee(1000), |fixture, time| fixture.add_read(0, time, 700, 0));
+    assert_order_matters(202, |fixture, time| fixture.add_read(0, time, 900, 0), read_payee(1200));
+}
+
+#[test]
+fn detects_concurrent_reads_that_disagree_on_the_order_of_two_events() {
+    // The first read has a release but not the last debit. The second lacks the release.
+    let add_reads = |fixture: &mut Fixture, second_available| {
+        fixture.transfers[SPENDS_INCOMING].transfer.debit = get_sg_account(0);
+        fixture.transfers[SPENDS_INCOMING].transfer.amount = 50;
+        fixture.get_final_balance(get_sg_account(0)).available -= 50;
+        fixture.get_final_balance(get_sg_account(2)).available += 1400;
+        fixture.get_final_balance(get_sg_account(3)).available -= 1350;
+        fixture.add_read(0, 604, 400, 300);
+        fixture.add_read(0, 604, second_available, 500);
+    };
+    assert_violations(&[], |fixture| add_reads(fixture, 400));
+    assert_violations(&[NonLinearizableRead], |fixture| add_reads(fixture, 350));
 }
 
 #[test]

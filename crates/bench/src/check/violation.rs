@@ -34,7 +34,7 @@ pub enum ViolationKind {
     UnjustifiedRejection,
     /// A checkpoint's totals do not add up, or differ from the clients' sums.
     Conservation,
-    /// A local read fits no point of the order that real time allows.
+    /// An account read, status read or resend fits no state that real time and other replies allow.
     NonLinearizableRead,
     /// A remote read's checkpoint is below an earlier read's, or below `min_checkpoint`.
     CheckpointRegression,

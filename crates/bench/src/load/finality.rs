@@ -100,20 +100,21 @@ impl FinalityProbe {
         let invoked_at = session.context.clock.read_time();
         let Ok(outcomes) = session.lookup_transfers(&transfers).await else { return 0 };
         let completed_at = session.context.clock.read_time();
-        let mut final_count = 0;
+        let (mut final_count, mut held_destination) = (0, None);
         for (pending, outcome) in oldest.iter().zip(outcomes) {
-            if outcome.is_some_and(|outcome| outcome.status == Status::Held) {
+            let is_held = outcome.is_some_and(|outcome| outcome.status == Status::Held);
+            let destination = Some(pending.transfer.credit.get_region());
+            // One held transfer of each channel tells the checker nearly as much as all of them.
+            if !is_held || std::mem::replace(&mut held_destination, destination) != destination {
+                let (transfers, outcomes) = ([pending.transfer], [outcome].into_iter());
+                session.record_observations(&transfers, invoked_at, completed_at, outcomes);
+            }
+            if is_held {
                 continue;
             }
             let queue = &mut self.0.lock().queues[pending.transfer.credit.get_region()];
             let index = queue.iter().position(|queued| queued.transfer.id == pending.transfer.id);
             queue.remove(index.expect("only this function removes samples"));
-            session.record_observations(
-                &[pending.transfer],
-                invoked_at,
-                completed_at,
-                [outcome].into_iter(),
-            );
             record_sample(session, pending, completed_at);
             final_count += 1;
         }
