@@ -111,7 +111,8 @@ mod tests {
 
     fn list_failures(expect: &str) -> Vec<String> {
         let (scenario, _) = build_scenario(&format!(
-            "[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}"
+            "[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}; \
+             [[step]]; action = \"run\"; seconds = 2; label = \"baseline\""
         ));
         let sample = Sample { time: 0, heights: Vec::new(), links: Vec::new() };
         let phase = Phase {
@@ -126,6 +127,10 @@ mod tests {
         };
         let build_region = |other: &str, local_p99_ms, acknowledged_count, entries| RegionReport {
             local_p99_ms,
+            local_p99_ratio: 11.0,
+            cross_region_final_p99_ms: 12.0,
+            max_commit_gap_ms: 13.0,
+            max_held_age_seconds: 14.0,
             acknowledged_count,
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
             ..RegionReport::default()
@@ -152,6 +157,44 @@ mod tests {
             list_failures("min_autonomous_entries = 1, max_autonomous_entries = 2"),
             ["step 1 in fra: the link to sg has 3 autonomous entries, expected 1..=2"]
         );
+    }
+
+    #[test]
+    fn each_step_limit_applies_to_its_own_figure() {
+        let keys = [
+            "max_p99_ratio",
+            "max_cross_region_p99_ms",
+            "max_commit_gap_ms",
+            "max_held_age_seconds",
+        ];
+        for (figure, key) in (11..).zip(keys) {
+            assert!(list_failures(&format!("{key} = {figure}")).is_empty(), "{key}");
+            assert_eq!(list_failures(&format!("{key} = {}", figure - 1)).len(), 2, "{key}");
+        }
+    }
+
+    #[test]
+    fn each_run_limit_applies_to_its_own_figure() {
+        let keys = [
+            "max_replica_rss_gib",
+            "max_disk_gb",
+            "max_restart_seconds",
+            "max_checkpoint_covering_backlog_seconds",
+        ];
+        for (figure, key) in (1..).zip(keys) {
+            for (limit, failure_count) in [(figure, 0), (figure - 1, 1)] {
+                let (scenario, _) = build_scenario(&format!("[expect]; {key} = {limit}"));
+                let mut report = Report {
+                    peak_replica_rss_bytes: 1 << 30,
+                    disk_bytes: 2_000_000_000,
+                    restart_seconds: 3.0,
+                    checkpoint_covering_backlog_seconds: 4.0,
+                    ..Report::default()
+                };
+                check_run_expectations(&scenario, &mut report);
+                assert_eq!(report.failed_expectations.len(), failure_count, "{key} = {limit}");
+            }
+        }
     }
 
     #[test]

@@ -228,6 +228,7 @@ mod tests {
     use super::*;
     use crate::accounts::AccountKind;
     use crate::accounts::tests::build_scenario;
+    use crate::scenario::DestinationWeights;
 
     #[test]
     fn rank_permutation_is_a_bijection() {
@@ -236,6 +237,33 @@ mod tests {
             let values: BTreeSet<_> = (0..length).map(|rank| zipf.permute_rank(rank)).collect();
             assert!(values.into_iter().eq(0..length));
         }
+    }
+
+    #[test]
+    fn optional_keys_shape_amounts_hot_accounts_and_duplicates() {
+        let (scenario, layout) = build_scenario(
+            "hot_account_count = 2; hot_credit_percent = 100; hot_zipf_exponent = 3; \
+             max_amount = 1; retry_percent = 25",
+        );
+        let mut workload = Workload::new(Arc::new(layout), &scenario.load, 0, 1, 2);
+        let batch = workload.draw_batch(8000);
+        assert_eq!(batch.iter().map(|transfer| transfer.amount).max(), Some(100));
+        let count = batch.iter().filter(|transfer| transfer.credit == batch[0].credit).count();
+        assert!(count.min(8000 - count).abs_diff(8000 / 9) < 150, "{count}");
+        assert!(workload.draw_duplicates(&batch).len().abs_diff(2000) < 200);
+    }
+
+    #[test]
+    fn destination_weights_select_the_region() {
+        let (mut scenario, _) = build_scenario("cross_region_percent = 100");
+        scenario.regions.push("va".into());
+        scenario.load.destination_weights = Some(DestinationWeights::InOrder(vec![5.0, 1.0, 3.0]));
+        let layout = Arc::new(AccountLayout::new(&scenario, vec![vec![1, 2, 3]; 3], 1).unwrap());
+        let batch = Workload::new(layout, &scenario.load, 0, 1, 2).draw_batch(8000);
+        let counts = [0, 1, 2].map(|region| {
+            batch.iter().filter(|transfer| transfer.credit.get_region() == region).count()
+        });
+        assert!(counts[0] == 0 && counts[1].abs_diff(2000) < 200, "{counts:?}");
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! `zledger bench` and `zledger demo`.
 
+mod actions;
+
 use std::fs;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
