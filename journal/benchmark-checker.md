@@ -32,7 +32,23 @@ latter. Three details came from asking how the bounds could be too loose:
 - The Rust client sends `min_checkpoint` by itself, which would hide a region whose number goes
   backward. Remote reads bypass it, go to a random replica, and only one in ten sends the parameter.
 
-A transfer takes 72 bytes, in fixed chunks so that an append never copies. At a third of the
+### Reads: cursors instead of an unordered sum
+
+The unordered part still serves the check of funds, but a review found it too loose for reads. It
+accepted any `held` up to the sum of all holds ever made, half a credit, a refund that left its hold
+in place, and a status read that contradicted an account read. Channels are consumed in order, so a
+region's state is really a vector: one cursor over its own transfers, and two for each other region.
+A read of an account is now solved for those cursors by bisection with interval narrowing, and a
+status read bounds them directly. One sweep over all regions by invocation time carries the lower
+bounds forward, also across regions: resolved implies decided, and decided implies applied.
+
+Keeping every feasible vector would make the check complete, but the set grows with each ambiguous
+read of a hot account. The sweep keeps the lowest value of each cursor, which is sound. A test
+compares the search with full enumeration, and planted violations cover each case above.
+
+### Cost
+
+These figures predate the cursors. A transfer takes 72 bytes, in fixed chunks so that an append never copies. At a third of the
 reference scale with one replica per region (18 million accounts, 6.7 million transfers):
 
 | Stage | Time |
