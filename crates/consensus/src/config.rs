@@ -85,6 +85,16 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+/// Keeps the kind of a read error, by which callers recognize damaged data.
+impl From<Error> for io::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Io(error) => error,
+            error => Self::other(error),
+        }
+    }
+}
+
 impl Config {
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let Self { member, member_count, heartbeat_ticks, election_ticks, .. } = *self;

@@ -82,7 +82,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         let log = GlobalLog::new(store, view);
         Ok(Self {
             region,
-            consensus: Consensus::new(config, recovered, log.clone()).map_err(io::Error::other)?,
+            consensus: Consensus::new(config, recovered, log.clone())?,
             log,
             initial_write_count: write_count,
             commit_index,

@@ -119,11 +119,7 @@ fn open_state(
         applied_index: ledger.height(),
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
-    let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())
-        .map_err(|error| match error {
-            zledger_consensus::Error::Io(error) => error,
-            error => io::Error::other(error),
-        })?;
+    let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())?;
     Ok(StoredState { disk, writer, log, ledger, files, index, consensus })
 }
 

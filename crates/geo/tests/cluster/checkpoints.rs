@@ -16,6 +16,14 @@ fn first_checkpoint_needs_no_election_timeout() {
 }
 
 #[test]
+fn damaged_checkpoint_fails_a_new_gateway_as_invalid_data() {
+    let mut cluster = Cluster::start();
+    cluster.run_until(3000, |cluster| cluster.get_checkpoint_number(0) > 0);
+    let error = cluster.regions[0].start_gateway_without_history().err().unwrap();
+    assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
+}
+
+#[test]
 fn checkpoints_come_once_a_second() {
     let mut cluster = Cluster::start();
     let initial_number = cluster.get_checkpoint_number(0);

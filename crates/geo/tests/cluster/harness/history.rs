@@ -104,6 +104,11 @@ impl GatewayStore for History {
     }
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        Ok(self.0.borrow().checkpoints[number as usize - 1].clone())
+        self.0
+            .borrow()
+            .checkpoints
+            .get(number as usize - 1)
+            .cloned()
+            .ok_or(io::ErrorKind::InvalidData.into())
     }
 }

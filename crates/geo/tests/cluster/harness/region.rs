@@ -85,6 +85,11 @@ impl Region {
         }
     }
 
+    /// Starts a gateway at the current view, on a store that has lost its checkpoints.
+    pub fn start_gateway_without_history(&self) -> std::io::Result<Gateway<History>> {
+        Gateway::new(self.config.clone(), History::default(), self.view.clone(), Now::default())
+    }
+
     pub fn restore_backup(&mut self, height: u64, now: Now) {
         *self = Self::replay_log(self.config.clone(), self.log[..height as usize].to_vec(), now);
     }
