@@ -11,10 +11,16 @@ use zledger_storage::{Disk, File, MemoryDisk};
 use crate::coverage::{Counter, Coverage};
 
 const LOG_PREFIX: &str = "log-";
+const IDENTITY_PREFIX: &str = "identity";
 const SNAPSHOT_PREFIX: &str = "snapshot";
 const INDEX_RUN_PREFIX: &str = "derived-ids.run-";
 const MIRROR_PREFIX: &str = "mirror-";
 const BLOCK_RECORDS_NAME: &str = "derived-blocks";
+
+/// Returns whether the file `name` can be rebuilt without any lost log entry.
+pub(crate) fn is_derived(name: &str) -> bool {
+    !name.starts_with(LOG_PREFIX) && !name.starts_with(IDENTITY_PREFIX)
+}
 
 /// The log file whose sync has returned, but happens only before the next write to the log.
 type DeferredSync = Arc<Mutex<Option<Arc<dyn File>>>>;
@@ -63,6 +69,10 @@ impl Disk for ObservedDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.disk.sync_directory()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.disk.get_available_bytes()
     }
 }
 

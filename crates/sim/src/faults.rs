@@ -3,15 +3,18 @@
 //! Any number of replicas may be down at once. Only damage to disks is limited, to the fault model
 //! within which a region is safe and recovers without an operator: see [`World::is_tolerable`].
 
+use std::io;
+
 use zledger_consensus::{QuorumRule, Tally, Trust};
 use zledger_replica::{
     DiskOrigin, Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand,
 };
-use zledger_storage::Fault;
+use zledger_storage::{Disk, Fault};
 use zledger_types::{Command, Control, RegionId};
 
 use crate::PlantedBug;
 use crate::coverage::Counter;
+use crate::disk::is_derived;
 use crate::machine::Address;
 use crate::process::Thread;
 use crate::scenario::{HOUR_US, MILLISECOND_US, SECOND_US};
@@ -24,6 +27,7 @@ pub(crate) enum FaultKind {
     PowerLoss,
     RegionPowerLoss,
     DiskError,
+    BitFlip,
     Restore,
     RollbackElection,
     Wipe,
@@ -45,6 +49,7 @@ impl FaultKind {
         (Self::PowerLoss, 4),
         (Self::RegionPowerLoss, 2),
         (Self::DiskError, 2),
+        (Self::BitFlip, 4),
         (Self::Restore, 3),
         (Self::RollbackElection, 2),
         (Self::Wipe, 2),
@@ -164,6 +169,7 @@ impl World {
                 self.coverage.count_if(is_injected, Counter::RegionPowerLoss);
             }
             FaultKind::DiskError => self.inject_disk_error(address, until_us),
+            FaultKind::BitFlip => self.flip_bit(address).expect("the disk has no injected error"),
             FaultKind::Restore => {
                 self.machines[address].save_backup();
                 self.schedule_event(until_us, Event::Fault(FaultStep::Restore(address)));
@@ -242,7 +248,10 @@ impl World {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none()) && !is_losing_power {
+            if status.is_some_and(|status| status.waiting_for.is_none())
+                && !is_losing_power
+                && !machine.has_corrupt_log
+            {
                 machine.trust = Trust::Proven;
             }
         }
@@ -291,6 +300,31 @@ impl World {
             self.machines[address].set_disk_fault(Some(fault));
             self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
         }
+    }
+
+    /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
+    /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
+    fn flip_bit(&mut self, address: Address) -> io::Result<()> {
+        let is_primary = self.random.draw_bool(0.5) && self.is_tolerable(&[address], Trust::Behind);
+        let machine = &mut self.machines[address];
+        let mut names = machine.disk.list()?;
+        names.retain(|name| is_derived(name) != is_primary);
+        if names.is_empty() || machine.disk_fault.is_some() {
+            return Ok(());
+        }
+        let name = &names[self.random.draw_index(names.len())];
+        let file = machine.disk.open(name)?;
+        let Some(last_offset) = file.get_length()?.checked_sub(1) else { return Ok(()) };
+        let (offset, mut byte) = (self.random.draw_uniform(0..=last_offset), [0]);
+        tracing::info!(name, offset, "flipping a bit");
+        file.read_at(offset, &mut byte)?;
+        file.write_at(offset, &[byte[0] ^ 1 << self.random.draw_index(8)])?;
+        self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
+        machine.has_flipped_bit = true;
+        if is_primary {
+            (machine.has_corrupt_log, machine.trust) = (true, Trust::Behind);
+        }
+        file.sync()
     }
 
     /// Stops the machine for a change of its disk, with or without a reboot, if that is tolerable.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use zledger_consensus::Trust;
-use zledger_replica::{DiskOrigin, ReplicaConfig, format_directory};
+use zledger_replica::{DiskOrigin, Recovery, ReplicaConfig, format_directory};
 use zledger_storage::{Disk, Fault, MemoryDisk};
 use zledger_types::{Now, RegionId, Signer};
 
@@ -40,6 +40,9 @@ pub(crate) struct Machine {
     pub disk: MemoryDisk,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss.
     pub disk_fault: Option<Fault>,
+    /// Whether any file, or one that is not derived, has ever had a bit flipped.
+    pub has_flipped_bit: bool,
+    pub has_corrupt_log: bool,
     pub backup: Option<Backup>,
     /// The true state of the disk, which the replica itself may not know.
     pub trust: Trust,
@@ -56,6 +59,8 @@ impl Machine {
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
             disk_fault: None,
+            has_flipped_bit: false,
+            has_corrupt_log: false,
             backup: None,
             trust: Trust::Unverified,
             is_retired: false,
@@ -167,7 +172,14 @@ impl World {
     /// Ends a process whose actor returned `error`, which only an injected fault may cause.
     pub fn handle_failure(&mut self, address: Address, error: &io::Error) -> Verdict {
         tracing::info!(%error, "the replica stopped");
-        match self.machines[address].disk_fault {
+        let machine = &self.machines[address];
+        let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
+        self.check_warnings(address)?;
+        match machine.disk_fault {
+            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
+                self.coverage.count(Counter::RestartAfterDamage);
+                self.kill_process(address);
+            }
             None => fail!(Stability, "replica {address} stopped: {error}"),
             Some(Fault::FailAfter(_)) => {
                 self.coverage.count(Counter::PowerLossDuringWrite);

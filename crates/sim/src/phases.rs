@@ -1,7 +1,7 @@
 //! The course of a run: faults under load, then recovery, which ends with an audit.
 //!
-//! Repairing everything at once would hide a system that needs every replica and link. So half of
-//! the runs must first recover with some [permanent faults](World::begin_permanent_faults).
+//! Repairing everything at once would hide a system that needs every replica and link. So a third
+//! of the runs must first recover with some [permanent faults](World::begin_permanent_faults).
 
 use zledger_types::{LinkMode, ReceiptMode, RegionId, ReplicaStatus, Request};
 
@@ -24,7 +24,7 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
         self.run_safety_phase()?;
-        if self.random.draw_bool(0.5) {
+        if self.random.draw_bool(1.0 / 3.0) {
             self.begin_permanent_faults();
             self.run_recovery()?;
             self.end_permanent_faults();

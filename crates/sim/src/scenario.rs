@@ -156,6 +156,8 @@ fn generate_settings(random: &mut Random) -> Settings {
         snapshot_interval: random.draw_logarithmic(200..=4000),
         block_cache_weight: random.draw_logarithmic(1..=2000) as usize,
         background_bytes_per_second: random.draw_logarithmic(64 << 10..=16 << 20),
+        scrub_bytes_per_second: random.choose_item(&[0, 1 << 20]),
+        scrub_pause_ms: random.draw_uniform(2000..=10_000),
         log: LogOptions {
             initial_segment_bytes,
             max_segment_bytes: 2 * initial_segment_bytes,

@@ -6,7 +6,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use zledger_replica::{Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, WanInput};
+use zledger_replica::{
+    Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, WanInput,
+};
 use zledger_types::{
     Command, Control, Genesis, LinkMode, PublicKey, Region, RegionId, Signer, SigningKey,
 };
@@ -197,9 +199,10 @@ impl World {
     }
 
     pub fn check_warnings(&self, address: Address) -> Verdict {
+        let machine = &self.machines[address];
         let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
         match logs::take_warnings().into_iter().find(is_distrust) {
-            Some(line) if self.machines[address].disk_fault.is_none() => {
+            Some(line) if machine.disk_fault.is_none() && !machine.has_flipped_bit => {
                 fail!(Stability, "replica {address} logged {line}")
             }
             _ => Ok(()),
@@ -295,6 +298,7 @@ impl World {
             Effect::Mirror(MirrorInput::Seal(changes, _)) => {
                 checker.check_changes(region, changes)?;
             }
+            Effect::Peer((_, PeerMessage::Repair(_))) => coverage.count(Counter::LogRepairMessage),
             Effect::Mirror(MirrorInput::Scan(_)) => coverage.count(Counter::MirrorScan),
             Effect::Gateway(GatewayInput::Leadership(Some(leadership))) if leadership.term > 1 => {
                 coverage.count(Counter::LeaderChange);
