@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{Genesis, Receipt, RegionId};
+use zledger_types::{Genesis, Receipt, RegionId, SignedStatement};
 
 use crate::readable::get_region_name;
 use crate::remote::Remote;
-use crate::{Failure, Witness};
+use crate::{Failure, Finding, Witness};
 
 /// A cluster's replicas, and the trust root against which their replies are verified.
 pub struct Cluster {
@@ -51,10 +52,35 @@ impl Cluster {
         }
         for (region, witnesses) in self.genesis.region_ids().zip(by_region) {
             if !witnesses.is_empty() {
-                self.get_region(region).attest(&witnesses).await?;
+                self.attest_region(region, &witnesses).await?;
             }
         }
         Ok(())
+    }
+
+    /// See [`Remote::attest`]. A region that has stopped answering because of an alarm about itself
+    /// is at fault, and not merely unavailable.
+    pub(crate) async fn attest_region(
+        &self,
+        region: RegionId,
+        witnesses: &[Witness],
+    ) -> Result<SignedStatement, Failure> {
+        let remote = self.get_region(region);
+        match remote.attest(witnesses).await {
+            Err(failure @ Failure::Incomplete(_)) => {
+                let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
+                let alarm = alarms.into_iter().find(|it| it.region == remote.get_region_name());
+                Err(alarm.map_or(failure, Failure::from))
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the faults that `replicas` report, starting with those that have evidence.
+    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Vec<Finding> {
+        let mut alarms = join_all(replicas.into_iter().map(Remote::read_alarms)).await.concat();
+        alarms.sort_by_key(|alarm| alarm.evidence.is_none());
+        alarms
     }
 
     /// Returns a remote that fails over between the replicas of `region`.

@@ -22,6 +22,8 @@ pub enum FindingKind {
     InvalidCheckpoint,
     /// A replica's reply has an invalid signature or proof.
     InvalidReply,
+    /// A replica reports that its own storage or execution contradicts the certified chain.
+    Alarm,
     /// Exported blocks do not have the hashes that the region signed.
     HashMismatch,
     /// An event is not what the ledger's rules produce.

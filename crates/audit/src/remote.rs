@@ -109,14 +109,20 @@ impl Remote {
         Ok(Arc::new(certified))
     }
 
-    /// Returns the faults that the replica's alarms prove.
-    pub async fn read_alarms(&self) -> Result<Vec<Finding>, Failure> {
-        let verify_alarm = |alarm| {
-            let document = EvidenceDocument::from_alarm(alarm, &self.genesis);
-            document.map(Finding::from).map_err(|cause| self.reject_reply("an alarm", cause))
+    /// Returns the faults that the replica reports, and none if it does not answer. It needs
+    /// evidence to accuse another region, but not its own.
+    pub async fn read_alarms(&self) -> Vec<Finding> {
+        let verify_alarm = |alarm: api::Alarm| {
+            if alarm.evidence.is_none() && &*alarm.region == self.get_region_name() {
+                let detail = format!("{} reports {:?}", self.describe_replica(), alarm.kind);
+                return Finding::new(&self.genesis, self.region, FindingKind::Alarm, detail);
+            }
+            let document = EvidenceDocument::from_alarm(&alarm, &self.genesis);
+            document
+                .map_or_else(|cause| self.describe_invalid_reply("an alarm", cause), Finding::from)
         };
-        let reply = self.client.get_status(self.get_region_name()).await;
-        self.require_reply(reply)?.alarms.iter().map(verify_alarm).collect()
+        let status = self.client.get_status(self.get_region_name()).await;
+        status.into_iter().flat_map(|status| status.alarms).map(verify_alarm).collect()
     }
 
     /// Returns an encoded page, which is not verified.
@@ -133,9 +139,16 @@ impl Remote {
 
     /// Returns the finding that `subject`, a part of a reply, is invalid.
     pub fn reject_reply(&self, subject: impl Display, cause: impl Display) -> Failure {
-        let sender = self.replica.map_or("a replica".into(), |index| format!("replica {index}"));
-        let detail = format!("{subject} from {sender} is invalid: {cause}");
-        Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail).into()
+        self.describe_invalid_reply(subject, cause).into()
+    }
+
+    fn describe_invalid_reply(&self, subject: impl Display, cause: impl Display) -> Finding {
+        let detail = format!("{subject} from {} is invalid: {cause}", self.describe_replica());
+        Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail)
+    }
+
+    fn describe_replica(&self) -> String {
+        self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
     }
 
     async fn read_statement(&self, nonce: Hash) -> Result<SignedStatement, Failure> {

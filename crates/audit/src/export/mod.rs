@@ -62,7 +62,7 @@ async fn attest_regions(
 ) -> Result<Vec<SignedStatement>, Failure> {
     let attest_region = async |region: RegionId| {
         let witness = previous.get(region.index()).copied().map(Witness::Statement);
-        cluster.get_region(region).attest(witness.as_slice()).await
+        cluster.attest_region(region, witness.as_slice()).await
     };
     try_join_all(cluster.genesis().region_ids().map(attest_region)).await
 }

@@ -150,14 +150,15 @@ pub fn replay_export(
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
     let (findings, genesis) = (&mut report.findings, checks.genesis);
     run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
+    if findings.is_empty() {
+        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
+        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
+        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
+    }
     if findings.is_empty()
         && let Some(tree) = run_checks([()], |()| checks.check_checkpoints(), findings)?.pop()
     {
         (report.checkpoint, report.root) = (tree.size, tree.root);
-        let pairs =
-            genesis.region_ids().flat_map(|from| genesis.region_ids().map(move |to| (from, to)));
-        let pairs = pairs.filter(|(from, to)| from != to);
-        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
     }
     Ok(())
 }

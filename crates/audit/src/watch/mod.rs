@@ -8,7 +8,7 @@ mod state;
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use serde::Serialize;
 use zledger_types::encoding::Format;
 use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
@@ -97,10 +97,11 @@ impl<'a> Round<'a> {
                 .zip(&other.witnesses)
                 .for_each(|(all, it)| all.extend_from_slice(it));
         }
-        let observations = self.observe_regions(&witnesses).await;
-        for alarm in observations.iter().flat_map(|observation| &observation.alarms) {
+        let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
+        let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
+        for alarm in alarms {
             if self.findings.iter().all(|finding| finding.region != alarm.region) {
-                self.findings.push(alarm.clone());
+                self.findings.push(alarm);
             }
         }
         if self.findings.is_empty() {

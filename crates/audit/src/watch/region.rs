@@ -8,7 +8,7 @@ use zledger_types::{CertifiedHead, SignedStatement};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, Finding, Witness};
+use crate::{Failure, Witness};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
@@ -17,8 +17,6 @@ pub(super) struct Observation<'a> {
     /// It contains the witnesses, and all that the other replicas showed.
     pub statement: SignedStatement,
     pub head: Option<Arc<CertifiedHead>>,
-    /// The faults, of any region, that the replica has evidence of.
-    pub alarms: Vec<Finding>,
     /// The number of replicas that signed a statement.
     pub replica_count: usize,
 }
@@ -81,11 +79,5 @@ async fn observe_replica<'a>(
     {
         return Err(finding.into());
     }
-    Ok(Observation {
-        remote,
-        statement,
-        head,
-        alarms: remote.read_alarms().await?,
-        replica_count: 1,
-    })
+    Ok(Observation { remote, statement, head, replica_count: 1 })
 }

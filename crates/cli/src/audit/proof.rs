@@ -3,9 +3,10 @@
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use zledger_audit::{ProvenTransfer, verify_proof_document};
+use zledger_client::api::Uuid;
 use zledger_types::Hash;
 
 use super::{MAX_DOCUMENT_BYTES, open_input};
@@ -17,6 +18,9 @@ pub struct Arguments {
     /// The root of the proof's checkpoint, from a source that you trust
     #[arg(long, value_name = "HEX")]
     root: Hash,
+    /// The id of the transfer that you asked for. A valid proof of another one fails
+    #[arg(long, value_name = "ID")]
+    transfer: Option<Uuid>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -28,6 +32,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
         .with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;
+    let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
+    ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
     match arguments.json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&proven)?)?,
         false => write_proven_transfer(output, &proven)?,

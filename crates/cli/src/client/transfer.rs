@@ -128,6 +128,8 @@ async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()>
     let ProofArguments { key, checkpoint, output } = arguments;
     let (client, region) = key.resolve_route(options)?;
     let proof = client.get_proof(&region, key.id, key.bank, checkpoint).await?;
+    let (actual, expected) = (proof.transfer.id, key.id);
+    anyhow::ensure!(actual == expected, "the proof is of transfer {actual}; expected {expected}");
     for region in &proof.unavailable_regions {
         eprintln!("warning: region {region} is unreachable, so the proof lacks its step");
     }

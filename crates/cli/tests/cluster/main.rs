@@ -5,6 +5,7 @@
 
 mod account_status;
 mod amounts;
+mod auditing;
 mod bench_command;
 mod checkpoints;
 mod dev_command;
