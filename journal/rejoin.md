@@ -99,8 +99,8 @@ Items 3 and 5 came from reasoning and have no counterexample from the model.
 
 ## Limits
 
-- More than `m` simultaneous undetected rollbacks can lose entries. A restored disk that was detected
-  becomes undetected if a reboot erases its marker before it has rejoined. A replacement does not.
+- More than `m` simultaneous undetected rollbacks can lose entries. A detected one stays detected across
+  a reboot, because the replica stores it ([storage-faults](storage-faults.md)).
 - A marker that is restored together with its disk, as in a snapshot of a running VM, is a false proof.
 - A group of one cannot detect a rollback without its marker, and with it waits for an attestation.
 - Attestation is per disk. With `m = 1`, four of seven resume only when all four are attested.

@@ -47,6 +47,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
                 .with_ansi(std::io::stderr().is_terminal())
                 .with_writer(std::io::stderr)
+                // Reporting a failed write to the log would panic if that is on a full disk.
+                .log_internal_errors(false)
                 .init();
             abort_on_panic();
             match zledger_server::run_replica(&config)? {

@@ -19,6 +19,9 @@ use crate::history::{HashedFile, report_rewritten_block};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
+/// The cost of reading one block, and of hashing each of its events, in the same unit.
+const BLOCK_COST_BYTES: u64 = 2048;
+const EVENT_COST_BYTES: u64 = 64;
 /// One step ends once it has read this much.
 const STEP_BYTES: u64 = 64 << 10;
 
@@ -59,14 +62,21 @@ impl Scrub {
         Self { stage: Stage::Log(ScrubCursor::default()), has_failed: false, has_snapshot }
     }
 
-    /// Returns the number of bytes verified, or `None` at the end of a pass.
+    /// Returns the number of bytes verified, or `None` if the scrub should pause.
     pub fn run_step(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES {
             let result = self.verify_next(context, disk);
             let has_failed_before = std::mem::replace(&mut self.has_failed, result.is_err());
             match result {
-                Err(error) if has_failed_before => return Err(error),
+                Err(error) if has_failed_before && error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(error);
+                }
+                // An error such as a lack of file descriptors says nothing about the data.
+                Err(error) if has_failed_before => {
+                    tracing::warn!(%error, "the scrub pauses");
+                    return Ok(None);
+                }
                 Err(_) => return Ok(Some(STEP_BYTES)),
                 Ok(Some(count)) => byte_count += count.max(ITEM_COST_BYTES),
                 Ok(None) if self.begin_next_stage(context) => {}
@@ -164,8 +174,7 @@ fn verify_next_block(context: &Context, chain: &mut Chain) -> io::Result<u64> {
         }
     }
     *chain = Chain { headers, last_hash, time_ms };
-    // Hashing an event costs about as much as verifying this many stored bytes.
-    Ok(64 * stored.get_weight() as u64)
+    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
 }
 
 fn verify_items(context: &Context, index: u64) -> io::Result<u64> {

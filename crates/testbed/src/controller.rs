@@ -101,7 +101,7 @@ impl Controller {
         self.apply_action(replica, ReplicaAction::RestoreDisk).await
     }
 
-    /// Flips a bit in the replica's oldest log segment, block results and snapshot. A running
+    /// Flips bits in the replica's oldest log segment, block results and snapshot. A running
     /// replica keeps running, and finds the damage with a read or its scrub.
     pub async fn corrupt_disk(&self, replica: &ReplicaName) -> Result<()> {
         self.apply_action(replica, ReplicaAction::CorruptDisk).await

@@ -173,6 +173,26 @@ fn damaged_page_is_detected_and_rebuilt() {
 }
 
 #[test]
+fn scrub_finds_a_damaged_page_that_nobody_reads() {
+    let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
+    let run_scrub = |cluster: &Cluster| {
+        let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
+        let mut cursor = zledger_mirror::MirrorCursor::default();
+        std::iter::from_fn(|| reader.verify_next(&mut cursor).transpose())
+            .sum::<std::io::Result<u64>>()
+    };
+    assert!(run_scrub(&cluster).unwrap() > 20_000);
+    let disk = cluster.regions[0].replicas[1].disk.clone();
+    for name in disk.list().unwrap().iter().filter(|name| name.contains("data")) {
+        disk.open(name).unwrap().write_at(5000, &[0x55; 64]).unwrap();
+    }
+    run_scrub(&cluster).unwrap_err();
+    cluster.run_for(100);
+    cluster.run_until_current(10_000, &[0]);
+    assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
+}
+
+#[test]
 fn full_disk_pauses_only_its_holder() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     let first = cluster.regions[0].view.readable_checkpoint;

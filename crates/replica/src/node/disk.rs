@@ -2,7 +2,7 @@
 
 use std::io;
 
-use zledger_consensus::DiskOrigin;
+use zledger_consensus::{DiskOrigin, Status};
 use zledger_types::{Command, Control, DiskAttestation};
 
 use super::handover::SlowDiskDetector;
@@ -11,10 +11,15 @@ use crate::Ports;
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
+/// A new leader hands over if it needs longer than this to execute the blocks that it inherited.
+const MAX_LEADER_REPLAY_US: u64 = 2_000_000;
 
 #[derive(Default)]
 pub(super) struct DiskState {
     detector: SlowDiskDetector,
+    /// Since when this replica leads without having executed the earlier terms' blocks.
+    replaying_since_us: Option<u64>,
+    has_handed_over_for_replay: bool,
     has_stored_proof: bool,
     next_attestation_us: u64,
 }
@@ -34,13 +39,28 @@ impl Node {
                 tracing::warn!(status.term, "handed over the leadership because the disk is slow");
             }
         }
+        self.hand_over_during_replay(&status, now_us);
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
             self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
-            if let Some(attestation) = health.get_unrecorded_attestation() {
+            if let Some(attestation) = self.context.health.get_unrecorded_attestation() {
                 self.send_message(leader, NodeMessage::Attestation(Box::new(attestation)), ports);
             }
         }
         Ok(())
+    }
+
+    /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
+    /// derived data. It hands over only once, because every replica may be in that position.
+    fn hand_over_during_replay(&mut self, status: &Status, now_us: u64) {
+        let disk = &mut self.disk;
+        if self.context.history.get_height() + 1 >= status.term_start_index {
+            disk.replaying_since_us = None;
+        } else if now_us - *disk.replaying_since_us.get_or_insert(now_us) >= MAX_LEADER_REPLAY_US
+            && !disk.has_handed_over_for_replay
+        {
+            self.consensus.transfer_leadership();
+            disk.has_handed_over_for_replay = !self.consensus.get_status().is_leader;
+        }
     }
 
     pub(super) fn attest_disk(&mut self) {

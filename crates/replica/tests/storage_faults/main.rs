@@ -17,6 +17,8 @@ use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
 #[derive(Clone, Copy, Debug)]
 enum Damage {
     FlippedBit,
+    /// Two in one byte, which only a peer can restore.
+    FlippedBits,
     Truncation,
     Removal,
 }
@@ -35,6 +37,7 @@ fn damage_file(disk: &MemoryDisk, name: &str, damage: Damage, percent: usize) {
     let offset = last_offset * percent / 100;
     match damage {
         Damage::FlippedBit => file.write_at(offset as u64, &[bytes[offset] ^ 4]).unwrap(),
+        Damage::FlippedBits => file.write_at(offset as u64, &[bytes[offset] ^ 5]).unwrap(),
         Damage::Truncation => file.set_length(offset as u64).unwrap(),
         Damage::Removal => disk.remove(name).unwrap(),
     }
@@ -138,10 +141,10 @@ fn damage_every_file(damage: Damage, is_running: bool) {
 }
 
 #[test]
-fn flipped_bit_in_any_file_is_repaired() {
+fn flipped_bits_in_any_file_are_repaired() {
     [false, true]
         .into_iter()
-        .for_each(|is_running| damage_every_file(Damage::FlippedBit, is_running));
+        .for_each(|is_running| damage_every_file(Damage::FlippedBits, is_running));
 }
 
 #[test]
@@ -163,7 +166,7 @@ fn different_damage_in_every_log_loses_nothing() {
         region.cut_power(index, 0);
         let disk = &region.machines[index].disk;
         let segments = list_segments(disk);
-        damage_file(disk, &segments[0], Damage::FlippedBit, 15 + 30 * index);
+        damage_file(disk, &segments[0], Damage::FlippedBits, 15 + 30 * index);
         remove_files(disk, "snapshot");
     }
     // Only replica 2 has the entries of this segment.
@@ -182,7 +185,7 @@ fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_
     region.kill_all();
     for index in [0, 1] {
         let disk = &region.machines[index].disk;
-        damage_file(disk, &list_segments(disk)[0], Damage::FlippedBit, 50);
+        damage_file(disk, &list_segments(disk)[0], Damage::FlippedBits, 50);
     }
     for seed in 0..3 {
         for index in [0, 1] {
@@ -208,7 +211,7 @@ fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
     region.start_all();
     let leader = region.wait_for_leader();
     let (disk, follower) = (&region.machines[leader].disk, (leader + 1) % 5);
-    damage_file(disk, &list_segments(disk)[0], Damage::FlippedBit, 50);
+    damage_file(disk, &list_segments(disk)[0], Damage::FlippedBits, 50);
     region.kill(follower);
     region.format(follower, DiskOrigin::Replaced);
     region.start(follower);
@@ -440,4 +443,34 @@ fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election(
         let expected = &attestation.encode()[2..];
         assert_eq!(chain.windows(expected.len()).filter(|window| *window == expected).count(), 1);
     }
+}
+
+#[test]
+fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
+    for replica_count in [1, 3] {
+        let mut region = Region::create(replica_count, 100);
+        for index in region.list_indexes() {
+            region.cut_power(index, 0);
+            let disk = &region.machines[index].disk;
+            damage_file(disk, list_segments(disk).last().unwrap(), Damage::FlippedBit, 100);
+        }
+        region.start_all();
+        region.check_history();
+    }
+}
+
+#[test]
+fn new_leader_that_is_still_executing_its_log_hands_over() {
+    let mut region = Region::create(3, 0);
+    let leader = region.wait_for_leader();
+    // The replica after a failed leader campaigns first.
+    let (successor, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    region.machines[successor].is_executor_stalled = true;
+    region.send_transfers(8);
+    region.kill(leader);
+    let is_leader = |region: &Region, index| region.get_status(index).leader == Some(index as u8);
+    region.wait_until("the successor leads", |region| is_leader(region, successor));
+    region.wait_until("the other replica leads", |region| is_leader(region, other));
+    region.start(leader);
+    region.send_transfers(8);
 }

@@ -59,6 +59,7 @@ pub struct Machine {
     pub recovery: Option<Recovery>,
     /// The log is synced only at multiples of this.
     pub sync_interval_ms: u64,
+    pub is_executor_stalled: bool,
 }
 
 pub struct Region {
@@ -112,6 +113,7 @@ impl Region {
             replica: None,
             recovery: None,
             sync_interval_ms: 1,
+            is_executor_stalled: false,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -344,8 +346,9 @@ impl Region {
                 .iter()
                 .map(|machine| machine.replica.is_some().then(|| machine.ports.clone())),
         );
-        let Machine { replica: Some(replica), ports, sync_interval_ms, .. } =
-            &mut self.machines[index]
+        let Machine {
+            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
+        } = &mut self.machines[index]
         else {
             return Ok(());
         };
@@ -353,6 +356,7 @@ impl Region {
             match effect {
                 Effect::Node(input) => replica.node.handle(input, ports)?,
                 Effect::Log(input) => replica.log.handle(input, ports)?,
+                Effect::Executor(input) if *is_executor_stalled => ports.send(input),
                 Effect::Executor(input) => replica.executor.handle(input, ports)?,
                 Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
                 Effect::Mirror(input) => replica.mirror.handle(input, ports)?,

@@ -1,6 +1,9 @@
-//! Finds every entry that is still intact in a damaged log. It changes no file.
+//! Finds every entry that is still intact in a damaged log.
 //!
-//! Unreadable bytes are a *gap* in a segment's stream. Parsing resumes at the next offset that is
+//! A sector with one flipped bit is corrected in place, which needs no peer. Other unreadable bytes
+//! are a *gap* in a segment's stream.
+//!
+//! Parsing resumes at the next offset that is
 //! known to start a record: the durable offset of a later sector, a span of the seal, or the end
 //! of the record whose prefix precedes the gap. Bytes are never searched for something that looks
 //! like a record, because clients choose the payloads.
@@ -18,7 +21,9 @@ use zledger_consensus::{Entry, HardState};
 
 use super::layout::MAX_SPAN_SIZE;
 use super::record::{Record, decode_record, get_record_size};
-use super::sector::{PAYLOAD_SIZE, decode_sector, get_file_offset, get_sector_index};
+use super::sector::{
+    PAYLOAD_SIZE, correct_flipped_bit, decode_sector, get_file_offset, get_sector_index,
+};
 use super::segment::{Segment, SegmentName};
 use crate::disk::SECTOR_SIZE;
 use crate::format::StoredFile;
@@ -26,6 +31,8 @@ use crate::{Disk, File};
 
 /// Sectors per read. A read error makes only these unreadable.
 const READ_SECTOR_COUNT: usize = 64;
+/// The corrections to attempt per segment. Each computes up to 4,096 checksums.
+const MAX_CORRECTION_COUNT: usize = 64;
 
 /// The intact entries of a log. They all belong to one state that the log had.
 #[derive(Debug)]
@@ -277,7 +284,20 @@ impl DamagedStream {
             }
         }
         let (mut bytes, mut payload_lengths) = (Vec::new(), Vec::new());
-        visit_sectors(&*disk.open(&name.to_string())?, |index, sector| {
+        let (mut attempt_count, mut corrections) = (0, Vec::new());
+        visit_sectors(&*disk.open(&name.to_string())?, |index, mut sector| {
+            let is_intact = |bytes: &[u8]| {
+                bytes == [0; SECTOR_SIZE] || decode_sector(name.sequence, index, bytes).is_some()
+            };
+            if let Some(bytes) = sector.as_deref_mut().filter(|bytes| !is_intact(bytes)) {
+                attempt_count += 1;
+                if attempt_count <= MAX_CORRECTION_COUNT
+                    && correct_flipped_bit(name.sequence, index, bytes)
+                {
+                    corrections.push((index, bytes.to_vec()));
+                }
+            }
+            let sector = sector.as_deref();
             let decoded = sector.and_then(|sector| decode_sector(name.sequence, index, sector));
             let is_zero = || sector == Some(&[0; SECTOR_SIZE]);
             let payload = decoded.as_ref().map(|decoded| decoded.payload);
@@ -286,7 +306,12 @@ impl DamagedStream {
             bytes.resize(payload_lengths.len() * PAYLOAD_SIZE, 0);
             boundaries.extend(decoded.map(|decoded| decoded.durable_offset));
         })?;
-        has_damage |= payload_lengths.contains(&None);
+        has_damage |= attempt_count > 0 || payload_lengths.contains(&None);
+        let file = disk.open(&name.to_string())?;
+        for (index, sector) in corrections {
+            file.write_at(get_file_offset(index), &sector)?;
+            file.sync()?;
+        }
         let (bytes, has_valid_length) = (bytes.into(), segment.is_some());
         Ok(Self { bytes, payload_lengths, boundaries, has_valid_length, has_damage })
     }
@@ -310,13 +335,13 @@ impl DamagedStream {
 }
 
 /// Calls `visit` with the index of each whole sector, and its bytes if the device can read them.
-fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&[u8]>)) -> io::Result<()> {
+fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&mut [u8]>)) -> io::Result<()> {
     let sector_count = (file.get_length()? / SECTOR_SIZE as u64).saturating_sub(1);
     let mut buffer = vec![0; READ_SECTOR_COUNT * SECTOR_SIZE];
     for first_index in (0..sector_count).step_by(READ_SECTOR_COUNT) {
         buffer.truncate((sector_count - first_index) as usize * SECTOR_SIZE);
         let result = accept_corruption(file.read_at(get_file_offset(first_index), &mut buffer))?;
-        for (sector, index) in buffer.chunks_exact(SECTOR_SIZE).zip(first_index..) {
+        for (sector, index) in buffer.chunks_exact_mut(SECTOR_SIZE).zip(first_index..) {
             visit(index, result.map(|()| sector));
         }
     }

@@ -68,3 +68,20 @@ pub(super) fn decode_sector(sequence: u64, index: u64, sector: &[u8]) -> Option<
         payload: data[PREFIX_SIZE..].get(..payload_length)?,
     })
 }
+
+/// Restores a sector that differs in one bit from a valid or zero one. Returns whether it did.
+///
+/// At this length, any two blocks with a valid CRC-32 differ in at least 4 bits. So the result is
+/// unique, and two flipped bits are never mistaken for one.
+pub(super) fn correct_flipped_bit(sequence: u64, index: u64, sector: &mut [u8]) -> bool {
+    if sector.iter().map(|byte| byte.count_ones()).sum::<u32>() == 1 {
+        sector.fill(0);
+        return true;
+    }
+    (0..8 * sector.len()).any(|bit| {
+        sector[bit / 8] ^= 1 << (bit % 8);
+        let is_valid = decode_sector(sequence, index, sector).is_some();
+        sector[bit / 8] ^= u8::from(!is_valid) << (bit % 8);
+        is_valid
+    })
+}

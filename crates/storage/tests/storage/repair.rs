@@ -62,7 +62,11 @@ impl WrittenLog {
                 .unwrap()
                 .set_length(rng.random_range(0..length) as u64)
                 .unwrap(),
-            _ => flip_bit(&self.disk, name, rng.random_range(0..length)),
+            2 => flip_bit(&self.disk, name, rng.random_range(0..length)),
+            _ => {
+                let offset = rng.random_range(0..length);
+                (offset..length).take(2).for_each(|offset| flip_bit(&self.disk, name, offset));
+            }
         }
     }
 
@@ -160,5 +164,22 @@ fn scrub_finds_a_flipped_bit_in_any_sealed_sector() {
             assert_corruption(results.sum::<io::Result<u64>>(), name);
             flip_bit(&disk, name, offset);
         }
+    }
+}
+
+#[test]
+fn one_flipped_bit_needs_no_peer_and_loses_no_tail() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut log = WrittenLog::generate(rng);
+        for name in log.disk.list().unwrap() {
+            let last_offset =
+                read_file(&log.disk, &name).iter().rposition(|&byte| byte != 0).unwrap();
+            let offsets = [last_offset, rng.random_range(0..=last_offset)];
+            flip_bit(&log.disk, &name, offsets[seed as usize % 2]);
+        }
+        let expected = std::mem::take(&mut log.states).pop().unwrap();
+        assert!(!log.repair(&log.disk).unwrap(), "seed {seed}");
+        assert_eq!(read_log(&log.disk).unwrap(), (log.hard_state, expected), "seed {seed}");
     }
 }
