@@ -28,8 +28,8 @@ pub enum GatewayInput {
     Leadership(Option<Leadership>),
     /// A block with commands was executed.
     View(Arc<RegionView>),
-    /// A sealed block was executed.
-    Head(Box<Head>, Arc<RegionView>),
+    /// A sealed block, which a leader proposed in this term, was executed.
+    Head(Box<Head>, Arc<RegionView>, u64),
     /// A message from another replica of the region.
     Seal(SealMessage),
     /// An event of the session with the region.
@@ -132,6 +132,13 @@ impl GatewayHost {
         Ok(())
     }
 
+    /// Only the leader that proposed a seal uses its certificate. After a restart of the whole
+    /// region, certifying every replayed seal would keep the new leader from its links for several
+    /// times the duration of the replay (`journal/power-loss.md`).
+    fn is_past_term(&self, term: u64) -> bool {
+        term < self.context.consensus_status.lock().term
+    }
+
     fn handle_head(
         &mut self,
         head: Head,
@@ -216,7 +223,10 @@ impl Actor for GatewayHost {
                 }
             }
             GatewayInput::View(view) => self.handle_view(view, ports)?,
-            GatewayInput::Head(head, view) => self.handle_head(*head, view, ports)?,
+            GatewayInput::Head(_, view, term) if self.is_past_term(term) => {
+                self.handle_view(view, ports)?;
+            }
+            GatewayInput::Head(head, view, _) => self.handle_head(*head, view, ports)?,
             GatewayInput::Seal(message) => self.handle_seal_message(message, ports)?,
             GatewayInput::Wan(region, input) => self.handle_wan(region, input, ports.now()),
             GatewayInput::Route(region, lane, message) => {
@@ -255,3 +265,6 @@ impl Actor for GatewayHost {
         Ok(Some(wake_time_us))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -63,7 +63,7 @@ impl World {
             (PlantedBug::InconsistentCut, Effect::Node(NodeInput::Propose(_, command))) => {
                 omit_first_head(command);
             }
-            (PlantedBug::RefundOnTimer, Effect::Gateway(GatewayInput::Head(_, view))) => {
+            (PlantedBug::RefundOnTimer, Effect::Gateway(GatewayInput::Head(_, view, _))) => {
                 self.planted.views.insert(address.region, view.clone());
             }
             (PlantedBug::RefundOnTimer, Effect::Node(NodeInput::Propose(leadership, _))) => {

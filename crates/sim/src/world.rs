@@ -294,7 +294,7 @@ impl World {
             Effect::Executor(ExecutorInput::Execute { entries, .. }) => {
                 entries.iter().try_for_each(|entry| checker.check_entry(region, entry))?;
             }
-            Effect::Gateway(GatewayInput::Head(head, _)) => checker.check_head(head)?,
+            Effect::Gateway(GatewayInput::Head(head, ..)) => checker.check_head(head)?,
             Effect::Mirror(MirrorInput::Seal(changes, _)) => {
                 checker.check_changes(region, changes)?;
             }
