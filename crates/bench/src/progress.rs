@@ -11,18 +11,30 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     started_at: Instant,
-    uses_stdout: bool,
+    output: Output,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Output {
+    Stdout,
+    Stderr,
+    Captured,
 }
 
 impl Progress {
     /// Reports to stderr, which leaves stdout to the result.
     pub fn to_stderr() -> Self {
-        Self { started_at: Instant::now(), uses_stdout: false }
+        Self { started_at: Instant::now(), output: Output::Stderr }
     }
 
     /// Reports to stdout, for a run whose stages are part of the result.
     pub fn to_stdout() -> Self {
-        Self { started_at: Instant::now(), uses_stdout: true }
+        Self { started_at: Instant::now(), output: Output::Stdout }
+    }
+
+    /// Reports through `println!`, whose output a test harness shows only for a failing test.
+    pub fn to_captured_output() -> Self {
+        Self { started_at: Instant::now(), output: Output::Captured }
     }
 
     /// Prints `title`. The stage shows a bar once it has a length, and a spinner until then.
@@ -36,10 +48,11 @@ impl Progress {
 
     fn print_line(self, line: &str) {
         // A closed pipe must not abort the run before it has stopped its cluster.
-        let _ = match self.uses_stdout {
-            true => writeln!(io::stdout(), "{line}"),
-            false => writeln!(io::stderr(), "{line}"),
-        };
+        match self.output {
+            Output::Stdout => _ = writeln!(io::stdout(), "{line}"),
+            Output::Stderr => _ = writeln!(io::stderr(), "{line}"),
+            Output::Captured => println!("{line}"),
+        }
     }
 }
 

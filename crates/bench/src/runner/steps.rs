@@ -60,6 +60,11 @@ impl Runner {
                 self.run_load(Duration::from_secs_f64(*seconds), stage).await;
                 Ok(())
             }
+            Action::External(barrier) => {
+                barrier.wait().await;
+                barrier.wait().await;
+                Ok(())
+            }
             Action::SetLoad { region, changes } => self.change_load(region.as_deref(), changes),
             Action::SetLink { between, changes } => self.change_link(between, changes).await,
             Action::Cut(selection) => self.cut_links(selection).await,

@@ -1,7 +1,10 @@
 //! The `[[step]]` tables.
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
+use tokio::sync::Barrier;
 use zledger_testbed::Alteration;
 
 use super::{MAX_SECONDS, Scenario, ensure_range};
@@ -29,6 +32,10 @@ pub struct Step {
 pub enum Action {
     /// Waits while the load runs.
     Run { seconds: f64 },
+    /// Waits while the load runs and the caller of [`run_scenario`](crate::run_scenario) acts. The
+    /// step waits at this barrier of two when it starts, and again to end. No file can name it.
+    #[serde(skip)]
+    External(Arc<Barrier>),
     /// Changes `[load]` keys in one region or in all.
     SetLoad {
         region: Option<String>,
@@ -254,6 +261,7 @@ impl Action {
     fn validate(&self, scenario: &Scenario) -> Result<()> {
         match self {
             Self::Run { seconds } => ensure_range("seconds", *seconds, 0.0, MAX_SECONDS),
+            Self::External(_) => Ok(()),
             Self::SetLoad { region, .. } => {
                 region.iter().try_for_each(|region| scenario.find_region(region).map(drop))
             }

@@ -3,6 +3,7 @@
 mod cluster;
 mod dev_up;
 mod ledger;
+mod load;
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub use cluster::TestCluster;
 pub use dev_up::DevUp;
 pub use ledger::{CURRENCY, Ledger, assert_outcome, build_transfer};
+pub use load::Phases;
 
 /// The binary under test.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_zledger");

@@ -1,9 +1,11 @@
 //! A cluster in a temporary directory, supervised by the test process.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
+use zledger_client::Client;
 use zledger_testbed::{Cluster, ClusterOptions, Controller, ReplicaName, Topology};
 
 use super::{BINARY, Ledger, TIMEOUT, print_logs_on_panic, reserve_processes};
@@ -17,6 +19,8 @@ const SNAPSHOT_INTERVAL: u64 = 20;
 pub struct TestCluster {
     pub controller: Controller,
     pub topology: Topology,
+    /// An operator's client for each replica, so that polling reuses its connection.
+    pub(super) status_clients: BTreeMap<ReplicaName, Client>,
     ledger: Ledger,
     cluster: Cluster,
     directory: TempDir,
@@ -44,7 +48,10 @@ impl TestCluster {
         let cluster = Cluster::start(options).await.unwrap();
         let (controller, ledger) =
             (cluster.get_controller(), Ledger::new(cluster.get_cluster_file()));
-        Self { controller, topology, ledger, cluster, directory, _permit: permit }
+        let status_clients = (topology.list_replicas().into_iter())
+            .map(|replica| (replica.clone(), ledger.pin_client("operator", &replica)))
+            .collect();
+        Self { controller, topology, status_clients, ledger, cluster, directory, _permit: permit }
     }
 
     /// Kills the leader of `region`, waits until another replica leads, and brings the first back.
