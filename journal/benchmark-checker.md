@@ -46,6 +46,9 @@ Keeping every feasible vector would make the check complete, but the set grows w
 read of a hot account. The sweep keeps the lowest value of each cursor, which is sound. A test
 compares the search with full enumeration, and planted violations cover each case above.
 
+With two hot accounts that take half of all reads, 2,583 of 58,789 local reads (4.4%) and 1,866 of
+11,427 remote reads exhausted the budget of 512 boxes. The sweep took 3.6 s there, in a dev build.
+
 ### Cost
 
 These figures predate the cursors. A transfer takes 72 bytes, in fixed chunks so that an append never copies. At a third of the

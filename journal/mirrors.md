@@ -62,7 +62,8 @@ time is for all replicas on one thread. Disk figures are for one holder.
 ## Limits
 
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
-  that large, the readable checkpoint does not advance. Sealing more often under load avoids that.
+  that large, the readable checkpoint does not advance. The leader avoids that by sealing after
+  30,000 units of weight.
 - Holders do not copy from each other, so a wiped holder stays empty while an origin is cut off.
 - A region has one readable checkpoint. If an origin is cut off while a scan of it is needed, or
   after a scan beyond its last checkpointed head, the other origins' mirrors wait too.
