@@ -71,6 +71,7 @@ class RegionFaults(_Injector):
             self._isolate_minority,
             self._wipe_minority,
             self._restore_minority,
+            self._corrupt_minority,
             self._kill_majority,
             self._pause_majority,
             self._restart_leaders,
@@ -140,6 +141,13 @@ class RegionFaults(_Injector):
         await self.apply_fault("save-disk", targets)
         await self._hold_region("minority_down")
         await self.apply_fault("restore-disk", targets)
+
+    async def _corrupt_minority(self, replicas: list[int]) -> None:
+        """Flip stored bits. The restart finds any damage that the running replica did not."""
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("corrupt-disk", targets)
+        await self._hold_region("minority_down")
+        await self.apply_fault("restart", targets)
 
     async def _kill_majority(self, replicas: list[int]) -> None:
         """Kill a majority, with or without the leader. Writes resume when one restarts."""
