@@ -120,6 +120,12 @@ class VerdictTest(RecordTest):
         check = CHECKS_BY_NAME["progress"]
         self.assertEqual(run_checks(self.record, [check])[check].get_verdict(), "unknown")
 
+    def test_run_without_final_reads_has_no_false_violation(self) -> None:
+        self.record.exchanges = [e for e in self.record.exchanges if not e.is_final]
+        results = run_checks(self.record)
+        self.assertEqual(results[CHECKS_BY_NAME["linearizability"]].get_verdict(), "unknown")
+        self.assertEqual([v for findings in results.values() for v in findings.violations], [])
+
     def test_every_check_has_a_planted_violation(self) -> None:
         source = Path(__file__).read_text()
         for name in CHECKS_BY_NAME:

@@ -21,9 +21,13 @@ def run_checks(record: Record, checks: list[Check] = CHECKS) -> dict[Check, Find
     """Check `record`. A reply that lacks a documented field fails the check that reads it."""
     history = build_history(record)
     model = Model(history)
+    # The checkpoints are read last. Before that, the model lacks credits, releases and refunds.
+    is_model_complete = any(exchange.is_final for exchange in history.checkpoint_reads)
     results = {}
     for check in checks:
         results[check] = findings = Findings(check.subjects)
+        if check.needs_model and not is_model_complete:
+            continue
         try:
             check.function(history, model, findings)
         except (LookupError, TypeError, ValueError) as error:

@@ -11,10 +11,8 @@ from .findings import Check, Findings
 ENDINGS = {"credit": ["credit", "hold", "release"], "refund": ["hold", "refund", "refusal"]}
 
 
-def check_exactly_once(history: History, model: Model, findings: Findings) -> None:
+def check_exactly_once(_: History, model: Model, findings: Findings) -> None:
     """Each hold has one decision and the matching resolution, and nothing else has either."""
-    if not any(exchange.is_final for exchange, _, _ in history.proofs):
-        return
     for name, steps in model.channel_events.items():
         events = [step.event for step in steps]
         kinds = sorted(event.kind for event in events)
@@ -99,8 +97,8 @@ def check_final_balances(history: History, _: Model, findings: Findings) -> None
 
 
 CHECKS = [
-    Check("P2", check_exactly_once, ("credit", "refund", "content")),
-    Check("P2", check_channel_order, ("hold", "decision", "resolution")),
+    Check("P2", check_exactly_once, ("credit", "refund", "content"), needs_model=True),
+    Check("P2", check_channel_order, ("hold", "decision", "resolution"), needs_model=True),
     Check("P2", check_final_statuses, ("same region", "other region")),
     Check("P2", check_final_balances, ("status", "account")),
 ]

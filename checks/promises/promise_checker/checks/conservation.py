@@ -130,8 +130,8 @@ def _build_row(
 
 
 CHECKS = [
-    Check("P3", check_no_negative_balance, ("read", "state")),
-    Check("P3", check_conservation, ("equation", "totals")),
-    Check("P3", check_consistent_cuts, ("channel", "head")),
-    Check("P3", check_reconciliation, ("flows", "checkpoint")),
+    Check("P3", check_no_negative_balance, ("read", "state"), needs_model=True),
+    Check("P3", check_conservation, ("equation", "totals"), needs_model=True),
+    Check("P3", check_consistent_cuts, ("channel", "head"), needs_model=True),
+    Check("P3", check_reconciliation, ("flows", "checkpoint"), needs_model=True),
 ]

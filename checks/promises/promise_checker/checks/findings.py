@@ -54,6 +54,7 @@ class Check(NamedTuple):
     promise: str
     function: Callable[[History, Model, Findings], None]
     subjects: tuple[str, ...]
+    needs_model: bool = False
 
     def get_name(self) -> str:
         """Return the name under which the check is reported."""

@@ -172,7 +172,12 @@ def check_remote_balances(history: History, model: Model, findings: Findings) ->
 
 
 CHECKS = [
-    Check("P4", check_linearizability, ("write", "status read", "account read", "account lookup")),
+    Check(
+        "P4",
+        check_linearizability,
+        ("write", "status read", "account read", "account lookup"),
+        needs_model=True,
+    ),
     Check("P4", check_checkpoint_monotonicity, ("remote read", "latest", "min_checkpoint")),
-    Check("P4", check_remote_balances, ("account", "missing account", "as_of")),
+    Check("P4", check_remote_balances, ("account", "missing account", "as_of"), needs_model=True),
 ]

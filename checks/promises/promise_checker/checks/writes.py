@@ -128,6 +128,11 @@ CHECKS = [
     Check("P1", check_majority_required, ("write", "read")),
     Check("P1", check_idempotency, ("resend", "conflict")),
     Check("P1", check_refused_writes, ("refused transfer", "content", "invalid request")),
-    Check("P1", check_outcomes, ("applied", "rejection", "hold", "credit", "refusal")),
+    Check(
+        "P1",
+        check_outcomes,
+        ("applied", "rejection", "hold", "credit", "refusal"),
+        needs_model=True,
+    ),
     Check("P1", check_batch_order, ("batch",)),
 ]
