@@ -21,6 +21,7 @@ macro_rules! define_counters {
 
 define_counters! {
     ProcessCrash: "A process was killed, and its page cache and marker survived.",
+    KillDuringWrite: "A process was killed between two disk operations of one step.",
     PowerLoss: "A machine lost its unsynced writes and its marker.",
     PowerLossDuringWrite: "The power failed between two disk operations of one step.",
     RegionPowerLoss: "All machines of a region lost power.",

@@ -12,6 +12,9 @@ use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, Scenario};
 use crate::world::{Event, World};
 
+/// The share of messages that pass through their wire format. The others are moved, which is faster.
+const ENCODING_PROBABILITY: f64 = 0.125;
+
 /// One direction between two replicas.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Path {
@@ -33,24 +36,30 @@ impl Lan {
 }
 
 impl World {
-    pub fn send_on_lan(&mut self, from: Address, to: u8, message: &PeerMessage) {
-        let bytes = message.encode();
-        self.record_trace(&bytes);
+    pub fn send_on_lan(&mut self, from: Address, to: u8, mut message: PeerMessage) {
+        if self.random.draw_bool(ENCODING_PROBABILITY) {
+            let bytes = message.encode();
+            self.record_trace(&bytes);
+            message = PeerMessage::decode(&bytes).expect("a replica decodes its own messages");
+        }
         if self.draw_lan_fault(self.scenario.lan_loss_probability, Counter::LanLoss) {
             return;
         }
-        let is_duplicated =
-            self.draw_lan_fault(self.scenario.lan_duplicate_probability, Counter::LanDuplicate);
-        for is_copy in [false, true].into_iter().take(1 + usize::from(is_duplicated)) {
-            let Some(mut arrival_us) = self.draw_arrival_time(from, to) else { return };
-            let probability = self.scenario.lan_reorder_probability;
-            if is_copy || self.draw_lan_fault(probability, Counter::LanReorder) {
-                arrival_us += self.random.draw_logarithmic(MILLISECOND_US..=1000 * MILLISECOND_US);
-            }
-            let message = PeerMessage::decode(&bytes).expect("a replica decodes its own messages");
-            let input = Box::new(message.into_input(from.replica));
-            self.schedule_event(arrival_us, Event::Input(Address { replica: to, ..from }, input));
+        if self.draw_lan_fault(self.scenario.lan_duplicate_probability, Counter::LanDuplicate) {
+            self.schedule_arrival(from, to, message.clone(), true);
         }
+        let is_late =
+            self.draw_lan_fault(self.scenario.lan_reorder_probability, Counter::LanReorder);
+        self.schedule_arrival(from, to, message, is_late);
+    }
+
+    fn schedule_arrival(&mut self, from: Address, to: u8, message: PeerMessage, is_late: bool) {
+        let Some(mut arrival_us) = self.draw_arrival_time(from, to) else { return };
+        if is_late {
+            arrival_us += self.random.draw_logarithmic(MILLISECOND_US..=1000 * MILLISECOND_US);
+        }
+        let input = Box::new(message.into_input(from.replica));
+        self.schedule_event(arrival_us, Event::Input(Address { replica: to, ..from }, input));
     }
 
     /// Tells the other replicas that their connections with `address` have closed.

@@ -12,6 +12,7 @@ mod check;
 mod client;
 mod coverage;
 mod disk;
+mod event_queue;
 mod faults;
 mod lan;
 mod logs;
@@ -44,7 +45,7 @@ pub struct Report {
     pub violation: Option<Violation>,
     /// The virtual time at the end.
     pub elapsed_us: u64,
-    /// A hash of every step's time and actor, every message and every reply.
+    /// A hash of every step's time and actor, and of the messages and replies.
     pub trace_hash: u64,
     /// How often each path was reached.
     pub counts: Counts,

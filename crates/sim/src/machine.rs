@@ -13,6 +13,7 @@ use crate::PlantedBug;
 use crate::check::{Verdict, fail};
 use crate::coverage::Counter;
 use crate::disk::ObservedDisk;
+use crate::faults::FaultStep;
 use crate::process::{Process, Thread, VirtualPorts};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, START_UNIX_MS, World};
@@ -38,7 +39,7 @@ pub(crate) struct Backup {
 pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub disk: MemoryDisk,
-    /// The injected fault. [`Fault::FailAfter`] ends in a power loss.
+    /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
     pub has_flipped_bit: bool,
@@ -81,6 +82,10 @@ impl Machine {
     pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
         self.disk_fault = fault;
         self.disk.set_fault(fault);
+    }
+
+    pub fn has_failed_process(&self) -> bool {
+        self.process.iter().flat_map(|process| &process.threads).any(|thread| thread.has_failed)
     }
 
     pub fn save_backup(&mut self) {
@@ -137,7 +142,7 @@ impl World {
         self.check_warnings(address)?;
         let process = match result {
             Ok(process) => self.machines[address].process.insert(process),
-            Err(error) => return self.handle_failure(address, &error),
+            Err(error) => return self.handle_failure(address, None, &error),
         };
         let height = process.replica.service.get_status().height;
         self.coverage.count_if(height > 0, Counter::SnapshotLoaded);
@@ -165,33 +170,67 @@ impl World {
     }
 
     pub fn schedule_restart(&mut self, address: Address) {
-        let delay_us = self.random.draw_logarithmic(8 * MILLISECOND_US..=4 * SECOND_US);
-        self.schedule_event(self.now_us + delay_us, Event::Start(address));
+        let time_us =
+            self.now_us + self.random.draw_logarithmic(8 * MILLISECOND_US..=4 * SECOND_US);
+        // A fault just before the start can interrupt the recovery.
+        if self.random.draw_bool(5.0 * self.scenario.trigger_probability) {
+            self.schedule_event(time_us, Event::Fault(FaultStep::Inject(address)));
+        }
+        self.schedule_event(time_us, Event::Start(address));
     }
 
-    /// Ends a process whose actor returned `error`, which only an injected fault may cause.
-    pub fn handle_failure(&mut self, address: Address, error: &io::Error) -> Verdict {
-        tracing::info!(%error, "the replica stopped");
+    /// Handles the `error` of `thread`, or of the start, which only an injected fault may cause.
+    pub fn handle_failure(
+        &mut self,
+        address: Address,
+        thread: Option<Thread>,
+        error: &io::Error,
+    ) -> Verdict {
+        tracing::info!(?thread, %error, "the replica failed");
         let machine = &self.machines[address];
         let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
         self.check_warnings(address)?;
         match machine.disk_fault {
+            Some(Fault::FailAfter(_)) => {
+                self.interrupt_procedure(address);
+                return Ok(());
+            }
+            _ if machine.has_failed_process() => {}
+            Some(_) => self.coverage.count(Counter::DiskError),
             None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterDamage);
-                self.kill_process(address);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),
-            Some(Fault::FailAfter(_)) => {
-                self.coverage.count(Counter::PowerLossDuringWrite);
-                self.cut_power(address);
-            }
-            Some(_) => {
-                self.coverage.count(Counter::DiskError);
-                self.kill_process(address);
-            }
+        }
+        let (Some(process), Some(thread)) = (&mut self.machines[address].process, thread) else {
+            self.schedule_restart(address);
+            return Ok(());
+        };
+        // As in the server, the other threads run until the process exits.
+        process.threads[thread as usize].has_failed = true;
+        let time_us = self.now_us + self.random.draw_logarithmic(1..=SECOND_US / 2);
+        self.schedule_event(time_us, Event::Exit(address));
+        Ok(())
+    }
+
+    pub fn exit_failed_process(&mut self, address: Address) {
+        if self.machines[address].has_failed_process() {
+            self.kill_process(address);
+            self.schedule_restart(address);
+        }
+    }
+
+    /// Ends the process between two disk operations of one step.
+    fn interrupt_procedure(&mut self, address: Address) {
+        if self.random.draw_bool(0.3) {
+            self.coverage.count(Counter::KillDuringWrite);
+            self.machines[address].set_disk_fault(None);
+            self.kill_process(address);
+        } else {
+            self.coverage.count(Counter::PowerLossDuringWrite);
+            self.cut_power(address);
         }
         self.schedule_restart(address);
-        Ok(())
     }
 
     /// Returns whether there was a process.

@@ -76,6 +76,7 @@ pub(crate) struct ThreadState {
     /// The time of the next step. An event for any other time is obsolete.
     pub due_us: Option<u64>,
     pub stalled_until_us: u64,
+    pub has_failed: bool,
 }
 
 pub(crate) struct Process {

@@ -1,6 +1,5 @@
 //! The virtual clock, the event queue, and the scheduling of every replica's threads.
 
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -16,6 +15,7 @@ use zledger_types::{
 use crate::check::{Checker, Verdict, fail};
 use crate::client::Job;
 use crate::coverage::{Counter, Coverage};
+use crate::event_queue::EventQueue;
 use crate::faults::FaultStep;
 use crate::lan::Lan;
 use crate::machine::{Address, Machine, Machines};
@@ -39,6 +39,8 @@ pub(crate) enum Event {
     Input(Address, Box<Effect>),
     Wan(WanEvent),
     Start(Address),
+    /// A process ends after the failure of a thread.
+    Exit(Address),
     Operation,
     Retry(Box<Job>),
     Fault(FaultStep),
@@ -57,9 +59,7 @@ pub(crate) struct World {
     pub checker: Checker,
     pub coverage: Coverage,
     pub planted: Planted,
-    /// By time, then in the order of scheduling.
-    events: BTreeMap<(u64, u64), Event>,
-    event_count: u64,
+    events: EventQueue<Event>,
     trace_hash: u64,
 }
 
@@ -78,8 +78,7 @@ impl World {
             workload: Workload::default(),
             checker: Checker::new(genesis.clone(), coverage.clone()),
             planted: Planted::new(options.planted_bug),
-            events: BTreeMap::new(),
-            event_count: 0,
+            events: EventQueue::default(),
             trace_hash: 0,
             random,
             scenario,
@@ -108,8 +107,7 @@ impl World {
 
     /// Processes the events before `end_us`.
     pub fn run_until(&mut self, end_us: u64) -> Verdict {
-        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 < end_us) {
-            let ((time_us, _), event) = entry.remove_entry();
+        while let Some((time_us, event)) = self.events.pop_before(end_us) {
             self.now_us = time_us;
             self.handle_event(event)?;
         }
@@ -118,8 +116,7 @@ impl World {
     }
 
     pub fn schedule_event(&mut self, time_us: u64, event: Event) {
-        self.event_count += 1;
-        self.events.insert((time_us, self.event_count), event);
+        self.events.push(time_us, event);
     }
 
     /// Schedules a recurring event, which a long outage delays.
@@ -170,7 +167,7 @@ impl World {
     pub fn route_effect(&mut self, address: Address, effect: Effect) {
         let thread = match effect {
             Effect::Peer((replica, message)) => {
-                return self.send_on_lan(address, replica, &message);
+                return self.send_on_lan(address, replica, message);
             }
             Effect::Wan(command) => return self.execute_wan_command(address, command),
             Effect::Node(_) => Thread::Node,
@@ -200,9 +197,11 @@ impl World {
 
     pub fn check_warnings(&self, address: Address) -> Verdict {
         let machine = &self.machines[address];
+        let is_expected =
+            machine.disk_fault.is_some() || machine.has_flipped_bit || machine.has_failed_process();
         let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
         match logs::take_warnings().into_iter().find(is_distrust) {
-            Some(line) if machine.disk_fault.is_none() && !machine.has_flipped_bit => {
+            Some(line) if !is_expected => {
                 fail!(Stability, "replica {address} logged {line}")
             }
             _ => Ok(()),
@@ -220,6 +219,7 @@ impl World {
             Event::Input(address, input) => self.route_effect(address, *input),
             Event::Wan(event) => self.handle_wan_event(event),
             Event::Start(address) => self.start_process(address)?,
+            Event::Exit(address) => self.exit_failed_process(address),
             Event::Retry(job) if job.is_required || self.is_safety_phase() => self.start_job(*job),
             Event::Operation if self.is_safety_phase() => self.generate_operation(),
             Event::Fault(step) if self.is_safety_phase() => self.run_fault_step(step),
@@ -242,7 +242,7 @@ impl World {
         machine.set_clocks(now_us);
         let Some(process) = &mut machine.process else { return Ok(()) };
         let state = &mut process.threads[thread as usize];
-        if state.due_us.take_if(|due_us| *due_us == now_us).is_none() {
+        if state.due_us.take_if(|due_us| *due_us == now_us).is_none() || state.has_failed {
             return Ok(());
         }
         let resume_us = state.stalled_until_us.max(process.paused_until_us);
@@ -274,7 +274,7 @@ impl World {
             self.wake_thread(address, Thread::Service);
         }
         match wake_us {
-            Err(error) => return self.handle_failure(address, &error),
+            Err(error) => return self.handle_failure(address, Some(thread), &error),
             Ok(wake_us) if is_partial || wake_us.is_some_and(|wake_us| wake_us <= now_us) => {
                 self.wake_thread(address, thread);
             }
