@@ -169,7 +169,7 @@ impl World {
                 self.coverage.count_if(is_injected, Counter::RegionPowerLoss);
             }
             FaultKind::DiskError => self.inject_disk_error(address, until_us),
-            FaultKind::BitFlip => self.flip_bit(address).expect("the disk has no injected error"),
+            FaultKind::BitFlip => self.corrupt_disk(address),
             FaultKind::Restore => {
                 self.machines[address].save_backup();
                 self.schedule_event(until_us, Event::Fault(FaultStep::Restore(address)));
@@ -302,9 +302,19 @@ impl World {
         }
     }
 
+    /// Without a restart, only the scrub or a read of old data finds the damage.
+    fn corrupt_disk(&mut self, address: Address) {
+        for _ in 0..self.random.draw_uniform(1..=6) {
+            self.flip_bits(address).expect("the disk has no injected error");
+        }
+        if self.random.draw_bool(0.5) {
+            self.restart_processes(&[address]);
+        }
+    }
+
     /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
     /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
-    fn flip_bit(&mut self, address: Address) -> io::Result<()> {
+    fn flip_bits(&mut self, address: Address) -> io::Result<()> {
         let is_primary = self.random.draw_bool(0.5) && self.is_tolerable(&[address], Trust::Behind);
         let machine = &mut self.machines[address];
         let mut names = machine.disk.list()?;
@@ -314,11 +324,16 @@ impl World {
         }
         let name = &names[self.random.draw_index(names.len())];
         let file = machine.disk.open(name)?;
-        let Some(last_offset) = file.get_length()?.checked_sub(1) else { return Ok(()) };
-        let (offset, mut byte) = (self.random.draw_uniform(0..=last_offset), [0]);
-        tracing::info!(name, offset, "flipping a bit");
-        file.read_at(offset, &mut byte)?;
-        file.write_at(offset, &[byte[0] ^ 1 << self.random.draw_index(8)])?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_at(0, &mut bytes)?;
+        // Most of a log segment is preallocated space.
+        let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
+        let offset = self.random.draw_index(last_offset + 1);
+        tracing::info!(name, offset, "flipping bits");
+        // The log corrects a single bit by itself, and needs a peer for more.
+        let bit = 1 << self.random.draw_index(8);
+        let mask = self.random.choose_item(&[bit, !bit, !bit]);
+        file.write_at(offset as u64, &[bytes[offset] ^ mask])?;
         self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
         machine.has_flipped_bit = true;
         if is_primary {
