@@ -115,8 +115,8 @@ async fn closed_loop_survives_a_wipe_and_a_restored_disk() {
     // Each start logs the end of the log that it found: new, twice the saved one, and wiped.
     let log = fs::read_to_string(directory.path().join("cluster/replicas/sg-1/server.log"));
     let last_indexes: Vec<u64> = (log.unwrap().lines())
-        .filter(|line| line.contains("opened the data directory"))
-        .map(|line| line.rsplit("last_index=").next().unwrap().trim().parse().unwrap())
+        .filter_map(|line| line.split_once("recovered.last_index=")?.1.split(' ').next())
+        .map(|index| index.parse().unwrap())
         .collect();
     assert!(
         matches!(last_indexes[..], [0, .., first, second, 0] if first > 0 && first == second),
