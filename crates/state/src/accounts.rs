@@ -35,6 +35,11 @@ impl Row {
         Self { id, available: 0, held: 0, packed }
     }
 
+    /// Returns whether `attributes` contains the code of a currency.
+    pub fn are_attributes_valid(attributes: u16) -> bool {
+        Currency::try_from(attributes & CURRENCY_MASK as u16).is_ok()
+    }
+
     /// The currency and status. The attributes of an open account equal its currency's code.
     pub fn attributes(&self) -> u16 {
         (self.packed & ATTRIBUTE_MASK) as u16

@@ -41,7 +41,8 @@ impl Relations {
     }
 
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
-    /// `None` if it names no peer region.
+    /// `None`, and changes nothing, if it names no peer region or a global entry that is not
+    /// stored. A panic would stop every replica at this block, also after each restart.
     pub fn apply(
         &mut self,
         genesis: &Genesis,
@@ -52,11 +53,11 @@ impl Relations {
             Control::RecordHeads { head, dependencies } => self.record_heads(head, dependencies)?,
             Control::SetLinkState(peer, state) => self.get_channel(*peer)?.view.link = *state,
             Control::WriteGlobalLog { term, vote, first_index, entries } => {
+                self.write_global_entries(*first_index, entries)?;
                 (self.global.term, self.global.vote) = (*term, *vote);
                 self.global.write_count += 1;
-                self.write_global_entries(*first_index, entries);
             }
-            Control::CommitGlobalLog(index) => self.commit_global(genesis, *index, checkpoints),
+            Control::CommitGlobalLog(index) => self.commit_global(genesis, *index, checkpoints)?,
             Control::SetReadableCheckpoint(number) => {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
             }
@@ -89,22 +90,28 @@ impl Relations {
         Some(())
     }
 
-    fn write_global_entries(&mut self, first_index: u64, entries: &[GlobalEntry]) {
+    fn write_global_entries(&mut self, first_index: u64, entries: &[GlobalEntry]) -> Option<()> {
         let first_uncommitted = self.global.get_checkpoint_number() + 1;
         let committed_count = first_uncommitted.saturating_sub(first_index) as usize;
         if committed_count < entries.len() {
             let kept_count = first_index.saturating_sub(first_uncommitted) as usize;
             let uncommitted = &mut self.global.uncommitted;
-            assert!(kept_count <= uncommitted.len(), "global entry {first_index} leaves a gap");
+            (kept_count <= uncommitted.len()).then_some(())?;
             uncommitted.truncate(kept_count);
             uncommitted.extend_from_slice(&entries[committed_count..]);
         }
+        Some(())
     }
 
-    fn commit_global(&mut self, genesis: &Genesis, index: u64, output: &mut Vec<Arc<Checkpoint>>) {
+    fn commit_global(
+        &mut self,
+        genesis: &Genesis,
+        index: u64,
+        output: &mut Vec<Arc<Checkpoint>>,
+    ) -> Option<()> {
         let global = &mut self.global;
         let count = index.saturating_sub(global.get_checkpoint_number()) as usize;
-        assert!(count <= global.uncommitted.len(), "global entry {index} is not stored");
+        (count <= global.uncommitted.len()).then_some(())?;
         for entry in global.uncommitted.drain(..count) {
             let previous = global.latest_checkpoint.as_deref();
             let checkpoint = Arc::new(Checkpoint::derive(genesis, previous, &entry));
@@ -112,5 +119,6 @@ impl Relations {
             global.latest_checkpoint = Some(checkpoint.clone());
             output.push(checkpoint);
         }
+        Some(())
     }
 }

@@ -18,6 +18,8 @@ use crate::ledger::Chain;
 use crate::relations::Relations;
 
 const ROWS_PER_CHUNK: usize = 16_384;
+/// Bounds the allocation that a false account count causes. A larger table grows as it loads.
+const MAX_RESERVED_ACCOUNTS: u64 = 1 << 25;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Summary {
@@ -113,11 +115,17 @@ impl Ledger {
         mut read_chunk: impl FnMut() -> io::Result<Vec<u8>>,
     ) -> io::Result<Self> {
         let Summary { chain, relations, totals, account_count } = Summary::decode(&read_chunk()?)?;
-        let mut accounts = Accounts::new(chain.sealed_height, account_count as usize);
+        let mut accounts =
+            Accounts::new(chain.sealed_height, account_count.min(MAX_RESERVED_ACCOUNTS) as usize);
         let mut sums = BalanceSums::default();
         while (accounts.row_count() as u64) < account_count {
             let (mut id, mut height) = (0_u64, 0_u64);
             for stored in AccountChunk::decode(&read_chunk()?)?.0 {
+                if !Row::are_attributes_valid(stored.attributes) {
+                    let message =
+                        format!("a snapshot row has invalid attributes {}", stored.attributes);
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                }
                 id = id.wrapping_add_signed(stored.id_delta);
                 height = height.wrapping_add_signed(stored.height_delta);
                 let mut row = Row::new(AccountId::from_bits(id), stored.attributes, height);

@@ -15,6 +15,7 @@ pub(crate) const CHECKSUM_SIZE: usize = 4;
 /// Magic number (8), version (4), two parameters (16) and checksum (4).
 pub(crate) const HEADER_SIZE: u64 = 32;
 const FORMAT_VERSION: u32 = 1;
+const MAX_UNCHECKED_READ_SIZE: usize = 1 << 20;
 
 /// The magic number of a file format.
 pub(crate) type Magic = [u8; 8];
@@ -122,11 +123,22 @@ impl StoredFile {
         })
     }
 
+    /// Reads `size` bytes that must exist. `size` may come from the disk, so a large one is compared
+    /// with the file's length before it is allocated.
+    pub fn read_bytes(&self, offset: u64, size: usize) -> io::Result<Vec<u8>> {
+        if size > MAX_UNCHECKED_READ_SIZE
+            && offset.saturating_add(size as u64) > self.get_length()?
+        {
+            return Err(self.report_corruption(offset, "the file is truncated"));
+        }
+        let mut bytes = vec![0; size];
+        self.read_exact(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+
     /// Reads `size` bytes that end with a checksum, and returns them without it.
     pub fn read_block(&self, offset: u64, size: usize, position: Position) -> io::Result<Vec<u8>> {
-        let mut block = vec![0; size];
-        self.read_exact(offset, &mut block)?;
-        self.verify_block(offset, block, position)
+        self.verify_block(offset, self.read_bytes(offset, size)?, position)
     }
 
     /// Verifies and removes the checksum of `block`, which was read from `offset`.

@@ -128,14 +128,21 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
         reader: &mut HistoryReader<'_>,
     ) -> io::Result<Acknowledgement> {
+        let report_misplacement = || io::Error::other("a placement does not match its requests");
+        if positions.len() != requests.len() {
+            return Err(report_misplacement());
+        }
         let mut results = Vec::with_capacity(requests.len());
         // The first position and the event count of each receipt.
         let mut runs: Vec<(Position, u32)> = Vec::new();
         for (request, &position) in requests.iter().zip(positions) {
             let block = reader.read_block(position.height)?;
-            let recorded = &block.block.requests[position.index as usize];
+            let recorded = block.block.requests.get(position.index as usize);
+            let recorded = recorded.ok_or_else(report_misplacement)?;
             if recorded != request {
-                assert!(request.get_key().is_some_and(|key| recorded.get_key() == Some(key)));
+                if request.get_key().is_none_or(|key| recorded.get_key() != Some(key)) {
+                    return Err(report_misplacement());
+                }
                 results.push(RequestResult::Conflict);
                 continue;
             }

@@ -89,7 +89,7 @@ impl BlockFile {
 
     /// Returns the data of the block that occupies `range`.
     pub fn read_block(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let (file_offset, position) = (HEADER_SIZE + range.start, [0, range.start]);
+        let (file_offset, position) = (HEADER_SIZE.saturating_add(range.start), [0, range.start]);
         let buffered_block = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
         match buffered_block {
             Some(block) => self.file.verify_block(file_offset, block, position),

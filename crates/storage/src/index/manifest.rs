@@ -58,7 +58,11 @@ impl Manifest {
 
     fn read(disk: &dyn Disk, name: &str) -> io::Result<Self> {
         let (file, [size, _]) = StoredFile::open(disk, name, MAGIC)?;
-        let body = file.read_block(HEADER_SIZE, size as usize + CHECKSUM_SIZE, [0, HEADER_SIZE])?;
+        let body = file.read_block(
+            HEADER_SIZE,
+            (size as usize).saturating_add(CHECKSUM_SIZE),
+            [0, HEADER_SIZE],
+        )?;
         decode_value(&body).ok_or_else(|| file.report_corruption(HEADER_SIZE, "malformed manifest"))
     }
 }

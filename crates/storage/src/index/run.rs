@@ -38,13 +38,19 @@ impl Run {
     ) -> io::Result<Self> {
         let name = format_run_name(index_name, id);
         let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
-        let (length, expected_length) = (file.get_length()?, page_count * PAGE_SIZE as u64);
+        let (length, expected_length) =
+            (file.get_length()?, page_count.saturating_mul(PAGE_SIZE as u64));
         if (stored_id, length) != (id, expected_length) {
             let cause =
                 format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
             return Err(file.report_corruption(0, cause));
         }
-        Ok(Self { file, id, pair_count, page_count })
+        let run = Self { file, id, pair_count, page_count };
+        if pair_count == 0 || run.get_data_start() >= page_count {
+            let cause = format!("{pair_count} pairs do not fit in {page_count} pages");
+            return Err(run.file.report_corruption(0, cause));
+        }
+        Ok(run)
     }
 
     pub fn get_filter_page_count(&self) -> u64 {
@@ -112,11 +118,13 @@ pub(super) struct RunScanner {
     run: Arc<Run>,
     next_page_index: u64,
     pairs: std::vec::IntoIter<Pair>,
+    /// The greatest key that was read.
+    last_key: u64,
 }
 
 impl RunScanner {
     pub fn new(run: Arc<Run>) -> Self {
-        Self { next_page_index: run.get_data_start(), run, pairs: Default::default() }
+        Self { next_page_index: run.get_data_start(), run, pairs: Default::default(), last_key: 0 }
     }
 
     pub fn read_pair(&mut self) -> io::Result<Option<Pair>> {
@@ -136,6 +144,11 @@ impl RunScanner {
             pairs.extend(self.run.parse_data_page(self.next_page_index, bytes)?.iterate_from(0));
             self.next_page_index += 1;
         }
+        let keys = [self.last_key].into_iter().chain(pairs.iter().map(|pair| pair.0));
+        if !keys.is_sorted() {
+            return Err(self.run.report_corruption(self.next_page_index - 1, "unsorted keys"));
+        }
+        self.last_key = pairs.last().map_or(self.last_key, |pair| pair.0);
         self.pairs = pairs.into_iter();
         Ok(())
     }

@@ -113,8 +113,8 @@ impl Segment {
         }
         let (first_sector_index, size) = (get_sector_index(range.start), range.end - range.start);
         let file_offset = get_file_offset(first_sector_index);
-        let mut sectors = vec![0; (get_file_length(range.end) - file_offset) as usize];
-        self.file.read_exact(file_offset, &mut sectors)?;
+        let file_size = (get_file_length(range.end) - file_offset) as usize;
+        let sectors = self.file.read_bytes(file_offset, file_size)?;
         let mut stream = Vec::with_capacity(sectors.len());
         for (bytes, index) in sectors.chunks_exact(SECTOR_SIZE).zip(first_sector_index..) {
             let offset = range.start + stream.len() as u64;
