@@ -68,7 +68,4 @@ range (drains timed out).
 
 ## Limits
 
-- The evidence for a failed consistency proof is two heads. Unless they have the same height or
-  contradict each other's times or counters, a third party must ask the origin for the proof itself.
-- A head's stream trees are not proven to extend the previous head's. Sequence numbers and counters
-  are checked, and the rest is left to a replay of the history.
+Evidence for failed proofs, and proofs for the stream trees, came later: see `fork-detection.md`.

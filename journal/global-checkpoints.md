@@ -56,6 +56,4 @@ message per poll, so that channels are served in between.
 
 ## Limits
 
-If a region shows two live forks to different peers and both record them, the merged cut may not
-reconcile. The leader then logs the violated equation and proposes nothing until an operator
-intervenes. No test covers that case; a rollback, and a fork from a rewritten chain, are tested.
+`fork-detection.md` covers checkpoints after a region has forked or was rolled back.
