@@ -26,4 +26,4 @@ mod service;
 mod validate;
 
 pub use backend::{Backend, Reply};
-pub use listener::{Identify, ServeOptions, serve};
+pub use listener::{Identify, ServeOptions, create_router, serve};

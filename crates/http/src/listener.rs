@@ -50,7 +50,7 @@ pub async fn serve(listener: TcpListener, options: ServeOptions, backend: Arc<im
         tls: TlsAcceptor::from(Arc::new(tls)),
         identify,
         http: configure_http(),
-        router: routes::build_router(Arc::new(Service::new(backend, genesis, api_urls))),
+        router: create_router(backend, genesis, api_urls),
         connections: FairPool::new(MAX_CONNECTIONS),
     });
     let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
@@ -73,6 +73,15 @@ pub async fn serve(listener: TcpListener, options: ServeOptions, backend: Arc<im
         }
         while tasks.try_join_next().is_some() {}
     }
+}
+
+/// Returns the API without its transport. A request must have a [`Principal`] as an extension.
+pub fn create_router(
+    backend: Arc<impl Backend>,
+    genesis: Arc<Genesis>,
+    api_urls: Vec<String>,
+) -> Router {
+    routes::build_router(Arc::new(Service::new(backend, genesis, api_urls)))
 }
 
 struct Acceptor {

@@ -4,18 +4,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_http::{Backend, Reply};
-use zledger_replica::Service;
+use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, Hash, HeaderProof,
     Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
     RemoteAccount, ReplicaStatus, Request, SignedStatement, TransferId, TransferRecord,
 };
 
-use crate::ports::ServerPorts;
+/// Serves the HTTP API from a replica.
+pub struct ServiceBackend<P>(pub Service<P>);
 
-pub(crate) struct ServiceBackend(pub Service<ServerPorts>);
-
-impl Backend for ServiceBackend {
+impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     fn get_status(&self) -> ReplicaStatus {
         self.0.get_status()
     }

@@ -27,7 +27,7 @@ use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, PublicKey, Signer};
 
 pub use crate::attestation::attest_disk;
-use crate::backend::ServiceBackend;
+pub use crate::backend::ServiceBackend;
 use crate::marker::MarkerFile;
 use crate::peers::PeerNetwork;
 use crate::ports::ServerPorts;

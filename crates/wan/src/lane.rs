@@ -78,6 +78,20 @@ impl Segment {
     }
 }
 
+/// Returns the messages that a session would deliver from these encoded segments of one lane, or
+/// `None` if it would end with an error. Fuzzers use it to reach the parser without QUIC.
+#[doc(hidden)]
+pub fn reassemble_messages(segments: impl IntoIterator<Item = Bytes>) -> Option<Vec<Bytes>> {
+    let (mut reassembler, mut messages) = (Reassembler::new(Lane::Control), Vec::new());
+    for bytes in segments {
+        reassembler.insert_segment(Segment::decode(bytes).ok()?).ok()?;
+        while let Some(message) = reassembler.take_message().ok()? {
+            messages.push(message);
+        }
+    }
+    Some(messages)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
