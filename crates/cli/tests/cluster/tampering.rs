@@ -171,6 +171,14 @@ impl Fixture {
         assert_eq!(local.status, OutcomeStatus::Settled);
         self.wait_until_checkpointed("fra", local.position.height).await;
 
+        let expected = cluster.get_balances("fra:1:2").await.0.to_string();
+        wait_until("va reads the new balance in fra", async || {
+            let account =
+                cluster.get_client("bank-1").get_account_via("va", &"fra:1:2".into()).await;
+            account.is_ok_and(|account| account.available.as_str() == expected)
+        })
+        .await;
+
         assert_eq!(list_counters().await, counters);
         for transfer in &stopped {
             assert_eq!(cluster.get_transfer(transfer).await.status, OutcomeStatus::Held);
