@@ -142,6 +142,8 @@ pub struct Checked {
     pub proof_count: usize,
     /// Receipts that the last audit found in the present chains.
     pub audited_receipt_count: usize,
+    /// Events that the last audit exported and replayed.
+    pub replayed_event_count: u64,
 }
 
 /// The failed requests of one kind.

@@ -32,6 +32,7 @@ pub struct RunRecord {
     pub initial_totals: Vec<Totals>,
     pub first_checkpoint: u64,
     pub audited_receipt_count: usize,
+    pub replayed_event_count: u64,
     /// Whether the final state was collected, without which the checker cannot run.
     pub is_complete: bool,
 }
@@ -50,6 +51,7 @@ impl RunRecord {
             initial_totals: vec![Totals::default(); layout.currencies.len()],
             first_checkpoint: 1,
             audited_receipt_count: 0,
+            replayed_event_count: 0,
             is_complete: false,
         }
     }
@@ -91,6 +93,7 @@ impl RunRecord {
                 .max_by_key(|proof| proof.steps.iter().any(|step| step.kind == StepKind::Release));
         }
         report.checked.audited_receipt_count = self.audited_receipt_count;
+        report.checked.replayed_event_count = self.replayed_event_count;
         report.violations = violations.into_list();
         report.errors = self.errors;
         report.passed = report.violations.is_empty()

@@ -3,11 +3,15 @@
 //! A finding counts as an alarm, so a run without a rewrite fails if the auditor reports anything.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use zledger_audit::{Cluster, Failure, Finding, WatchState, watch_once};
+use zledger_audit::{
+    Cluster, Failure, Finding, ReplayOptions, WatchState, export_history, replay_export, watch_once,
+};
 
 use super::Runner;
 use super::waiting::wait_until;
@@ -17,6 +21,8 @@ use crate::progress::Stage;
 
 /// Long enough for a rewritten region to execute its log again and elect a leader.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The last audit also replays a history of up to this many accounts and transfers.
+const MAX_REPLAY_SIZE: usize = 2_000_000;
 
 pub struct Auditor {
     cluster: Arc<Cluster>,
@@ -68,6 +74,39 @@ impl Runner {
                 .add(ViolationKind::UndetectedRewrite, description);
         }
         ensure!(omissions.is_empty(), "the audit is incomplete: {}", omissions.join("; "));
+        if self.is_replay_cheap() {
+            self.replay_history().await.context("cannot replay the history")?;
+        }
+        Ok(())
+    }
+
+    /// The size of an earlier history is unknown.
+    fn is_replay_cheap(&self) -> bool {
+        let recordings = &self.record.recordings;
+        let transfer_count: usize =
+            recordings.iter().map(|it| it.history.iter_transfers().count()).sum();
+        let account_count = self.context.scenario.account_count as usize * recordings.len();
+        self.record.is_complete
+            && self.record.initial_sample.is_none()
+            && transfer_count + account_count <= MAX_REPLAY_SIZE
+    }
+
+    async fn replay_history(&mut self) -> Result<()> {
+        let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
+        export_history(&cluster, directory.path(), None, |_, _| {}).await?;
+        let replay = move || {
+            let options = ReplayOptions {
+                work_directory: directory.path().to_owned(),
+                hash_thread_count: NonZeroUsize::MIN,
+                save_interval: Duration::from_hours(1),
+            };
+            replay_export(directory.path(), cluster.genesis(), &options, |_, _| {
+                ControlFlow::Continue(())
+            })
+        };
+        let report = tokio::task::spawn_blocking(replay).await??;
+        self.record.replayed_event_count = report.event_count;
+        report.findings.into_iter().for_each(|finding| self.record_finding(finding));
         Ok(())
     }
 

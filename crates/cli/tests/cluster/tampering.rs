@@ -25,6 +25,9 @@ const WATCH_PINNED: &str =
 const WATCH_UNPINNED: &str =
     "audit watch --cluster CLUSTER --state unpinned.json --evidence evidence.json --once --json";
 
+const EXPORT: &str = "audit export --cluster CLUSTER --output export --json";
+const REPLAY: &str = "audit replay export --trust-root trust-root.json --json";
+
 /// A cluster, and the working directory of a bank and an auditor.
 struct Fixture {
     cluster: TestCluster,
@@ -105,8 +108,17 @@ impl Fixture {
 
     /// Asserts that the auditor accepts the history, and pins it.
     async fn assert_no_finding(&self) {
-        self.assert_success(VERIFY_RECEIPTS).await;
-        self.assert_success(WATCH_PINNED).await;
+        for line in [VERIFY_RECEIPTS, WATCH_PINNED, EXPORT, REPLAY] {
+            self.assert_success(line).await;
+        }
+    }
+
+    /// Asserts that the earlier export cannot be extended, and that a new one fails its replay.
+    async fn assert_export_fails(&self, kinds: &[&str]) {
+        self.assert_finding(EXPORT, kinds).await;
+        fs::remove_dir_all(self.directory.path().join("export")).unwrap();
+        self.assert_success(EXPORT).await;
+        self.assert_finding(REPLAY, &["fork", "rollback", "invalid_head"]).await;
     }
 
     async fn save_disks(&self) {
@@ -201,6 +213,7 @@ async fn check_resigned_rewrite(alteration: &str, first_payee: &str, replica_cou
     fixture.assert_evidence(VERIFY_RECEIPTS, &["fork"]).await;
     fixture.assert_evidence(WATCH_PINNED, &["fork"]).await;
     fixture.assert_evidence(WATCH_UNPINNED, &["fork"]).await;
+    fixture.assert_export_fails(&["fork"]).await;
     fixture.assert_region_is_stopped(&["fork"]).await;
 }
 
@@ -236,6 +249,7 @@ async fn restore_below_a_checkpoint_is_proven() {
     fixture.assert_evidence(VERIFY_RECEIPTS, &kinds).await;
     fixture.assert_evidence(WATCH_PINNED, &kinds).await;
     fixture.assert_evidence(WATCH_UNPINNED, &kinds).await;
+    fixture.assert_export_fails(&kinds).await;
     fixture.assert_region_is_stopped(&kinds).await;
 }
 
