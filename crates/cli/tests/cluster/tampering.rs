@@ -139,7 +139,11 @@ impl Fixture {
     async fn wait_for_alarm(&self, replica: &ReplicaName, kinds: &[&str]) -> Status {
         let client = self.cluster.pin_client("operator", replica);
         let status = wait_for_value(&format!("{replica} has an alarm"), async || {
-            client.get_status(&replica.region).await.ok().filter(|it| !it.alarms.is_empty())
+            let status = client.get_status(&replica.region).await.ok()?;
+            // A replica restarts into its quarantine, and is unreachable meanwhile.
+            let is_restarting =
+                status.waiting_for.as_ref().is_some_and(|it| it.contains("its recovery"));
+            (!status.alarms.is_empty() && !is_restarting).then_some(status)
         })
         .await;
         let [alarm] = &status.alarms[..] else { panic!("{:?}", status.alarms) };
@@ -277,4 +281,62 @@ async fn restore_that_only_receipts_witness_is_proven() {
     fixture.wait_until_checkpointed("sg", height).await;
     fixture.assert_success(WATCH_UNPINNED).await;
     fixture.assert_evidence(VERIFY_RECEIPTS, &["fork"]).await;
+}
+
+/// Returns a region whose first transfers are below every replica's snapshot, and are pinned.
+async fn start_snapshotted_region() -> Fixture {
+    let mut fixture = Fixture::start(&["sg"], 3).await;
+    let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
+    wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
+    fixture.assert_no_finding().await;
+    fixture
+}
+
+/// The headers still match the receipts, but no replica has the transfers that they commit to.
+async fn check_rewrite_without_rehashing(alteration: &str) {
+    let fixture = start_snapshotted_region().await;
+    let command = format!("dev tamper --dir CLUSTER sg --alteration {alteration}");
+    let output = fixture.assert_success(&command).await;
+    assert!(output.ends_with("replicas that rehash it: 0"), "{output}");
+    for replica in fixture.cluster.topology.list_region_replicas("sg") {
+        fixture.wait_for_alarm(&replica, &["rewritten_block"]).await;
+    }
+    fixture.assert_finding(WATCH_PINNED, &["quarantine"]).await;
+    fixture.assert_finding(WATCH_UNPINNED, &["quarantine"]).await;
+}
+
+#[tokio::test]
+async fn edit_without_rehashing_is_detected() {
+    check_rewrite_without_rehashing("edit").await;
+}
+
+#[tokio::test]
+async fn drop_without_rehashing_is_detected() {
+    check_rewrite_without_rehashing("drop").await;
+}
+
+#[tokio::test]
+async fn reorder_without_rehashing_is_detected() {
+    check_rewrite_without_rehashing("reorder").await;
+}
+
+#[tokio::test]
+async fn one_rewritten_replica_is_quarantined_until_it_is_replaced() {
+    let mut fixture = start_snapshotted_region().await;
+    for (index, options, kind) in [
+        (0, "--alteration edit", "rewritten_block"),
+        (1, "--alteration drop --rehash", "divergence"),
+        (2, "--alteration reorder --rehash", "divergence"),
+    ] {
+        let replica = ReplicaName::new("sg", index);
+        fixture.assert_success(&format!("dev tamper --dir CLUSTER sg {index} {options}")).await;
+        fixture.wait_for_alarm(&replica, &[kind]).await;
+        fixture.assert_finding(WATCH_PINNED, &["quarantine"]).await;
+        fixture.send_transfers(&["sg:1:2"]).await;
+        fixture.assert_success(VERIFY_RECEIPTS).await;
+
+        fixture.restart_region(&format!("dev wipe --dir CLUSTER sg {index}")).await;
+        fixture.assert_no_finding().await;
+    }
+    fixture.cluster.check_invariants().await;
 }

@@ -150,7 +150,9 @@ impl History {
         let outcomes = OutcomeParcel::decode(self.get_parcel(FRA, Stream::Outcomes)).unwrap();
         let commands = vec![record(destination.clone()), Command::DeliverOutcomes(FRA, outcomes)];
         self.execute_block(SG, vec![], commands);
-        let commands = list_controls(first_entry, destination).map(Command::Control).into();
+        let commands = list_controls(first_entry, destination, &self.create_signer(SG, 0))
+            .map(Command::Control)
+            .into();
         let source = self.execute_block(SG, vec![], commands);
         self.add_checkpoint(vec![Some(source), None]);
     }
@@ -239,8 +241,11 @@ impl History {
     }
 }
 
-/// One command of every type other than `RecordHeads` and `RecordAttestation`.
-fn list_controls(entry: GlobalEntry, head: Arc<CertifiedHead>) -> [Control; 5] {
+/// One command of every type other than `RecordHeads`.
+fn list_controls(entry: GlobalEntry, head: Arc<CertifiedHead>, signer: &Signer) -> [Control; 6] {
+    let reason = "the disk was not replaced".to_owned();
+    let statement =
+        DiskStatement { region: SG, incarnation: u64::MAX, time_ms: START_TIME_MS, reason };
     let link = LinkState {
         mode: LinkMode::Reconciling,
         changed_at_ms: START_TIME_MS,
@@ -256,5 +261,6 @@ fn list_controls(entry: GlobalEntry, head: Arc<CertifiedHead>) -> [Control; 5] {
         Control::CommitGlobalLog(1),
         Control::SetReadableCheckpoint(1),
         Control::RaiseAlarm(Arc::new(alarm)),
+        Control::RecordAttestation(Box::new(DiskAttestation::new(statement, signer))),
     ]
 }
