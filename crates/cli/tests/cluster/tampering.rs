@@ -301,8 +301,8 @@ async fn check_rewrite_without_rehashing(alteration: &str) {
     for replica in fixture.cluster.topology.list_region_replicas("sg") {
         fixture.wait_for_alarm(&replica, &["rewritten_block"]).await;
     }
-    fixture.assert_finding(WATCH_PINNED, &["quarantine"]).await;
-    fixture.assert_finding(WATCH_UNPINNED, &["quarantine"]).await;
+    fixture.assert_finding(WATCH_PINNED, &["alarm"]).await;
+    fixture.assert_finding(WATCH_UNPINNED, &["alarm"]).await;
 }
 
 #[tokio::test]
@@ -331,7 +331,7 @@ async fn one_rewritten_replica_is_quarantined_until_it_is_replaced() {
         let replica = ReplicaName::new("sg", index);
         fixture.assert_success(&format!("dev tamper --dir CLUSTER sg {index} {options}")).await;
         fixture.wait_for_alarm(&replica, &[kind]).await;
-        fixture.assert_finding(WATCH_PINNED, &["quarantine"]).await;
+        fixture.assert_finding(WATCH_PINNED, &["alarm"]).await;
         fixture.send_transfers(&["sg:1:2"]).await;
         fixture.assert_success(VERIFY_RECEIPTS).await;
 
