@@ -101,7 +101,7 @@ impl<P: Ports> Service<P> {
         let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
         let load = move || {
             let block = context.history.read_block(height);
-            _ = sender.send(block.inspect(|block| _ = block.get_tree()));
+            _ = sender.send(block.and_then(|block| block.get_tree().map(drop).map(|()| block)));
         };
         self.ports.send(CallInput::Run(bank, Box::new(load)));
         let block = receiver.await.map_err(|_| {

@@ -474,3 +474,16 @@ fn new_leader_that_is_still_executing_its_log_hands_over() {
     region.start(leader);
     region.send_transfers(8);
 }
+
+#[test]
+fn resend_of_a_rewritten_transfer_is_not_answered_from_it() {
+    let mut region = Region::create(3, 300);
+    region.settings.scrub_bytes_per_second = 0;
+    region.kill(0);
+    rewrite_first_transfer(&region.machines[0].disk);
+    region.start(0);
+    region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+    assert!(region.submit(0, vec![build_transfer(0, get_account(0, 2))]).is_err());
+    let quarantine = region.get_status(0).storage.quarantine.unwrap();
+    assert_eq!(quarantine.kind, QuarantineKind::RewrittenBlock);
+}
