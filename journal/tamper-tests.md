@@ -42,11 +42,17 @@ Observed in `crates/cli/tests/cluster/tampering.rs`:
 A rollback turns into a fork once the restored chain outgrows the witness. Which one an audit sees
 is a race, so the tests accept both, and one of them waits for the fork.
 
+The 9 tests and the 2 rewrite scenarios take 109 s together on 2 cores. One-off scenarios with round
+trips of 150 to 250 ms and 300 transfers/s also named the right region and no other: a restore and a
+drop during a cut, and edits on one follower, on the leader, and on two of three replicas. In the
+last case the majority certifies the rewrite, and the one honest replica is the one in quarantine.
+
 ## What this found
 
 - **The watcher missed a rewrite without rehashing.** A quarantined replica signs nothing, so it
-  counted as unavailable, which is not a finding. `audit watch` now reads every replica's status, and
-  reports an alarm without evidence if it is about that replica's own region.
+  counted as unavailable, which is not a finding. This was seen in the code while writing the test.
+  `audit watch` now reads every replica's status, and reports an alarm without evidence if it is
+  about that replica's own region.
 - **Two correct verifiers could disagree.** Postcard accepts padded integers and unsorted maps, and
   the Rust verifier hashed its own re-encoding. A verifier that hashes the received bytes refuses
   those. Evidence must now be canonical, and both cases are test vectors.

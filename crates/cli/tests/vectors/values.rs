@@ -122,7 +122,7 @@ pub fn list_range_proofs() -> Vec<Value> {
             "proof": proof,
         })
     }));
-    for valid in vectors[..2].to_vec() {
+    for valid in [vectors[0].clone(), vectors[1].clone()] {
         vectors.extend(create_variants(&valid, list_proof_edits(&valid)));
         vectors.extend(create_variants(
             &valid,
