@@ -246,9 +246,13 @@ impl Machine {
                     self.alarms.push(Alarm::clone(alarm));
                 }
             }
-            Control::SetLinkState(..)
-            | Control::SetReadableCheckpoint(_)
-            | Control::RecordAttestation(_) => {}
+            Control::RecordAttestation(it) => {
+                let is_valid = it.statement.region == self.region && it.verify(genesis).is_ok();
+                require_rule(is_valid, || {
+                    "the disk attestation is not signed by the region".into()
+                })?;
+            }
+            Control::SetLinkState(..) | Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())
     }

@@ -144,3 +144,28 @@ fn honest_signatures_prove_no_fault() {
         assert!(error.contains(expected), "{error}; expected {expected}");
     }
 }
+
+#[test]
+fn routes_name_the_parameter_that_is_out_of_range() {
+    let servers = Servers::start(execute_rounds(1));
+    let too_many = format!("headers?heights={}&size=4", ["1"; 257].join(","));
+    let cases = [
+        ("statement?nonce=12", "nonce"),
+        ("headers?heights=0&size=4", "heights"),
+        ("headers?heights=1,5&size=4", "heights"),
+        ("headers?heights=&size=4", "heights"),
+        (&too_many, "heights"),
+        ("consistency?tree=blocks&old_sizes=5&new_size=4", "old_sizes"),
+        ("consistency?tree=events&old_sizes=1&new_size=4", "tree"),
+        ("checkpoints?first=0&last=1", "first"),
+        ("checkpoints?first=2&last=1", "first"),
+    ];
+    let client = servers.create_client();
+    for (route, field) in cases {
+        let path = format!("/v1/audit/{route}");
+        let reply = client.send_raw_request("sg", zledger_client::Method::GET, &path, "");
+        let error = servers.runtime.block_on(reply).unwrap_err();
+        let problem = error.get_problem().unwrap();
+        assert_eq!((problem.status, problem.field.as_deref()), (400, Some(field)), "{route}");
+    }
+}
