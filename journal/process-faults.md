@@ -31,7 +31,7 @@ speed.
 
 ## Results
 
-All 11 tests pass on 2 cores, in 20 to 60 s each. None found a wrong answer.
+All 11 tests pass on 2 cores, in about 400 s in all. None found a wrong answer.
 
 - The leader faults landed at 12 to 13%, 26% and 39% of the drain.
 - The one-way cut lost the outcomes of 140 and 168 transfers in two runs.
