@@ -28,7 +28,7 @@ struct Arguments {
     /// The length of a long outage, or 0 for none [default: drawn from the seed].
     #[arg(long, value_parser = clap::value_parser!(u64).range(0..=8760))]
     outage_hours: Option<u64>,
-    /// Fire every timer on time during a long outage too, which takes minutes.
+    /// Fire the replicas' timers on time during a long outage too, which takes minutes.
     #[arg(long)]
     exact_timers: bool,
     /// Plant a bug that the checker should find.

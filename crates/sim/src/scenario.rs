@@ -42,7 +42,8 @@ pub struct Options {
     pub size: Option<(u8, u8)>,
     /// The length of the long outage, or 0 for none.
     pub outage_hours: Option<u64>,
-    /// Fires timers on time during a long outage too, which costs minutes instead of a second.
+    /// Fires the replicas' timers on time during a long outage too. It is off by default because it
+    /// multiplies a seed's cost (`journal/simulator.md`). Use it after changing a periodic task.
     pub has_exact_timers: bool,
     /// A bug that the checker is expected to find.
     pub planted_bug: Option<PlantedBug>,
@@ -61,6 +62,8 @@ pub(crate) struct Scenario {
     pub outage_us: Option<Range<u64>>,
     /// The longest extra delay of a timer during the outage.
     pub timer_slack_us: u64,
+    /// Whether that delay applies only to the generators of operations and faults.
+    pub has_exact_timers: bool,
     /// The mean time between two operations, in the whole cluster.
     pub operation_interval_us: u64,
     pub cross_region_probability: f64,
@@ -95,14 +98,15 @@ impl Scenario {
             .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
             .collect();
         fault_weights.push((FaultKind::Stall, 1));
-        let slack_us = outage_length_us / OUTAGE_PERIOD_COUNT;
+
         Self {
             region_count,
             replica_count,
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
-            timer_slack_us: if options.has_exact_timers { 0 } else { slack_us },
+            timer_slack_us: outage_length_us / OUTAGE_PERIOD_COUNT,
+            has_exact_timers: options.has_exact_timers,
             operation_interval_us: scale * random.draw_logarithmic(16_000..=128_000),
             cross_region_probability: random.choose_item(&[0.15, 0.5, 0.9]),
             max_fault_us: scale * 8 * SECOND_US,

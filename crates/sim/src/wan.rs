@@ -136,7 +136,11 @@ impl World {
     pub fn handle_wan_event(&mut self, event: WanEvent) {
         match event {
             WanEvent::Tick => {
-                self.schedule_timer(TICK_US, Event::Wan(WanEvent::Tick));
+                let next_tick = Event::Wan(WanEvent::Tick);
+                match self.scenario.has_exact_timers {
+                    true => self.schedule_event(self.now_us + TICK_US, next_tick),
+                    false => self.schedule_timer(TICK_US, next_tick),
+                }
                 let ids: Vec<_> = self.wan.ends.keys().copied().collect();
                 ids.into_iter().for_each(|id| self.tick_end(id));
                 self.dial_endpoints();

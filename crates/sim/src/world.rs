@@ -278,6 +278,9 @@ impl World {
             Ok(wake_us) if is_partial || wake_us.is_some_and(|wake_us| wake_us <= now_us) => {
                 self.wake_thread(address, thread);
             }
+            Ok(Some(wake_us)) if self.scenario.has_exact_timers => {
+                self.schedule_step(address, thread, wake_us)
+            }
             Ok(Some(wake_us)) => {
                 let time_us = self.scenario.add_timer_slack(&mut self.random, wake_us);
                 self.schedule_step(address, thread, time_us);

@@ -96,7 +96,10 @@ impl Checker {
             require!(first == head, Accounting, "replicas computed {first:?} and {head:?}");
             return Ok(());
         }
-        let actual = (head.blocks, head.checkpoints, &head.totals);
+        // A currency keeps its row after all its money has left the region.
+        let mut totals = head.totals.clone();
+        totals.retain(|_, sum| *sum != Totals::default());
+        let actual = (head.blocks, head.checkpoints, &totals);
         let expected = (seal.blocks, seal.checkpoints, &seal.totals);
         require!(actual == expected, Accounting, "a head has {actual:?}; expected {expected:?}");
         seal.head = Some(head.clone());
