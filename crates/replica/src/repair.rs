@@ -6,6 +6,7 @@
 //! A peer's entry equals the lost one if both replicas know it to be committed, or if the peer has
 //! the intact entry after the gap, by Raft's log matching property.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -45,19 +46,29 @@ pub struct Reply {
     has_next_entry: bool,
     /// Whether the sender leads in `next_term` or later, and so has every entry committed before.
     is_leader: bool,
+    /// Whether the sender has all that it ever acknowledged, and knows no leader.
+    is_proven_without_leader: bool,
 }
 
 /// Answers other replicas' requests, and runs this replica's repair if it has one.
 pub(crate) struct RepairHost {
     repair: Option<Box<LogRepair>>,
     gap: Option<Gap>,
+    /// The proven peers without a leader that could not fill `gap`.
+    lacking_peers: BTreeSet<u8>,
     peer: u8,
     request_timeout_at_us: u64,
 }
 
 impl RepairHost {
     pub fn new(repair: Option<Box<LogRepair>>) -> Self {
-        Self { repair, gap: None, peer: 0, request_timeout_at_us: 0 }
+        Self {
+            repair,
+            gap: None,
+            lacking_peers: BTreeSet::new(),
+            peer: 0,
+            request_timeout_at_us: 0,
+        }
     }
 
     pub fn handle_message(
@@ -102,6 +113,7 @@ impl RepairHost {
         if self.gap.as_ref() != Some(&gap) {
             let reason = format!("the repair of its log: entries {:?} from a peer", gap.indexes);
             *context.suspension_reason.lock() = Some(reason);
+            self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {
             self.peer += 1;
         } else {
@@ -124,7 +136,13 @@ impl RepairHost {
         context: &Context,
     ) -> io::Result<()> {
         let Some(repair) = &mut self.repair else { return Ok(()) };
-        let Reply { mut entries, commit_index, has_next_entry, is_leader } = reply;
+        let Reply {
+            mut entries,
+            commit_index,
+            has_next_entry,
+            is_leader,
+            is_proven_without_leader,
+        } = reply;
         let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
         entries.retain(|entry| has_next_entry || entry.index <= commit_index.min(own_commit_index));
         let expected_indexes = gap.indexes.clone().take(entries.len());
@@ -135,6 +153,12 @@ impl RepairHost {
             // The entries after the gap were not committed when that leader was elected, and may
             // exist nowhere else. The replica gives them up, and rejoins as one that is behind.
             self.finish_repair(true, context)
+        } else if is_proven_without_leader && !has_next_entry {
+            // Half of an even region has every committed entry, but cannot elect a leader without
+            // this replica. So the replica must give up the entries without one.
+            self.lacking_peers.insert(from);
+            let is_half = 2 * self.lacking_peers.len() >= context.replica_count().into();
+            if is_half { self.finish_repair(true, context) } else { Ok(()) }
         } else {
             Ok(())
         }
@@ -158,6 +182,7 @@ fn read_from_salvage(salvage: &Salvage, gap: &Gap) -> io::Result<Reply> {
         commit_index: salvage.get_hard_state().commit_index,
         has_next_entry: salvage.find_intact_entry(gap.indexes.end) == Some(next_entry),
         is_leader: false,
+        is_proven_without_leader: false,
     })
 }
 
@@ -174,5 +199,6 @@ fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
         is_leader: status.is_leader
             && status.term >= gap.next_term
             && status.durable_index >= status.term_start_index,
+        is_proven_without_leader: status.is_proven && status.leader.is_none(),
     })
 }

@@ -487,3 +487,34 @@ fn resend_of_a_rewritten_transfer_is_not_answered_from_it() {
     let quarantine = region.get_status(0).storage.quarantine.unwrap();
     assert_eq!(quarantine.kind, QuarantineKind::RewrittenBlock);
 }
+
+/// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
+#[test]
+fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+    use zledger_consensus::Entry;
+    use zledger_storage::{Disk, Log};
+
+    let mut region = Region::create(2, 10);
+    region.kill_all();
+    let disk = region.machines[0].disk.clone();
+    let (mut writer, log) =
+        Log::open(std::sync::Arc::new(disk.clone()), region.settings.log).unwrap();
+    let hard_state = writer.get_hard_state();
+    for (index, byte) in (log.get_last_index() + 1..).zip([0xa1, 0xa2, 0xa3]) {
+        let payload = vec![byte; 1500].into();
+        let entry = Entry { index, term: hard_state.term, payload, ..Entry::default() };
+        writer.append(&hard_state, &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
+        let file = disk.open(name).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        if let Some(offset) = bytes.windows(480).position(|window| window == [0xa1; 480]) {
+            file.write_at(offset as u64, &[0; 8]).unwrap();
+        }
+    }
+    region.start_all();
+    region.check_history();
+    assert!(region.get_status(0).storage.damage_count > 0);
+}
