@@ -15,7 +15,8 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, Quarantine, RegionId, Signer};
 
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
-/// The encoding's length (2), the encoding, zeros, and the hash of all that (32).
+/// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
+/// first, an update without long texts changes one sector, and so a power cut cannot tear it.
 const FILE_SIZE: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +116,7 @@ impl Identity {
         let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
         assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
         bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
-        bytes.extend(hash_leaf(&bytes).0);
+        let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
         let mut names = FILE_NAMES;
         if Self::find_damaged_copy(disk)? == Some(names[1]) {
             names.reverse();
@@ -143,9 +144,31 @@ fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
         }
         result => result?,
     }
-    let (body, hash) = bytes.split_at(FILE_SIZE - size_of::<Hash>());
+    let (hash, body) = bytes.split_at(size_of::<Hash>());
     let length = usize::from(u16::from_le_bytes([body[0], body[1]]));
     let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
     // An intact copy of another format version is not damage, and must not be replaced.
     encoding.map(Identity::decode).transpose().map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::{Fault, MemoryDisk};
+    use zledger_types::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn power_cut_during_an_update_is_not_reported_as_damage() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signer = Signer { ledger: Hash::default(), region: RegionId(0), replica: 0, key };
+        for seed in 0..200 {
+            let disk = MemoryDisk::new();
+            Identity::new(&signer, DiskOrigin::Replaced, [2; 16]).store(&disk).unwrap();
+            disk.set_fault(Some(Fault::FailAfter(seed % 5)));
+            Identity::new(&signer, DiskOrigin::Existing, [2; 16]).store(&disk).unwrap_err();
+            disk.crash(seed);
+            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None, "seed {seed}");
+        }
+    }
 }
