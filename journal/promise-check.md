@@ -1,0 +1,86 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator and the benchmark's checker were written with the ledger, in its language and with its
+types. They share its reading of the specification, and their receipts and proofs are verified by
+the code that produced them. The independent checker starts from the documents alone: it lists their
+promises, records what a client sends and receives under faults, and checks the record. Its author
+read no implementation until a check had failed.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Linearizability | A search over orders, which is exponential on a hot account. Bounds from time windows, which accept some wrong balances | Replay the events at their proven positions. One pass then assigns each read its lowest possible position |
+| Positions of credits, releases and refunds | The export routes, which are another feature to trust and did not exist yet | One proof for each cross-region transfer, which tests P5 on all of them too |
+| Load | A pool of threads, which all end up waiting for the paused replica | Open loop with an 8 s timeout, so that a resumed old leader answers the reads that it buffered |
+| Liveness | Fixed windows, which fail on a busy machine | Keep the fault until the progress is seen, for up to 60 s |
+| Unit tests | A synthetic record, which needs a second ledger with an encoder and signer | Alter the record of a real run, 0.5 MB compressed |
+
+The cost of exactness is that the checker must be the only client, and that Python limits it to a
+few hundred operations per second. Large backlogs are left to `zledger bench`.
+
+The first version modelled a freeze with an unknown outcome as a set of possible statuses. Status
+changes then got an id, and that code went. An opening still has none, so an account whose opening
+had an unknown outcome is never used.
+
+## Runs
+
+3 x 7 replicas of a dev-profile build, on a 32-core machine that other jobs kept at a load average
+of up to 240. Each seed ran on the head of that moment.
+
+| Seed | Faults for | Requests | Kills; restarts | Wiped; restored; corrupted | Result |
+|---|---|---|---|---|---|
+| 1 | 40 s | 17,592 | 48; 52 | 4; 10; 0 | The finding below |
+| 2 | 180 s | 61,696 | 283; 335 | 36; 48; 0 | Pass, after the checker's two errors below were fixed and the same record was checked again |
+| 3 | 150 s | 23,635 | 141; 328 | 26; 39; 0 | Pass. Snapshots and interrupted catch-up from here on |
+| 4 | 150 s | 28,062 | 140; 249 | 11; 39; 19 | Pass |
+| 5 | 240 s | 40,288 | 278; 537 | 38; 58; 48 | Pass |
+| 6 | 150 s | 37,732 | 157; 336 | 22; 47; 15 | Pass |
+
+No run lost, moved or repeated a write, or returned a wrong balance. Restricted to two cores, the
+default run of 3 x 3 passed in 67 s.
+
+Checking seed 2 first took minutes, because each of 1,300 windows scanned the whole record. With a
+binary search it takes 33 s.
+
+## What it found
+
+**The auditor rejected a genuine reply.** In the first run, three status reads at a transfer's
+destination returned `held` with the receipt of a refusal. That failed `linearizability` and
+`receipts`. The status is deliberate: `refunded` means that the money is available again, which the
+destination learns later. But no document said so, and `audit verify-receipt` had the same
+expectation as the checker, so it reported an honest region's reply as invalid. The verifier now
+accepts it, and `docs/api.md` describes a transfer at its destination. The checker allows both
+statuses there, and the new `final_statuses` check requires that the two regions never contradict
+each other.
+
+**The default runs never took a snapshot.** A passing run's data directories had no snapshot file:
+the interval is 4 million transfers. Hundreds of restarts had all replayed from the first block.
+`dev up --snapshot-interval` now exists, and the checker sets it to 2,000.
+
+Two failures were the checker's own. It expected the id of a status change in the reply, which has
+the account's id; the documents did not say, and now do. And it took a 404 from a region that a
+transfer never involved for a lost transfer.
+
+## The checker can fail
+
+Besides the planted records, two throwaway builds ran on 3 x 3 with seed 1.
+
+| Defect | Result |
+|---|---|
+| Status, remote and checkpoint reads skip ReadIndex | 6 violations of `linearizability`, 4 of `final_statuses` and 3 of `checkpoint_monotonicity` in 5,554 requests |
+| The rejoin marker is in the data directory, so it is restored with the disk | 67 writes and 10 reads answered without a majority, 4 positions with two events, 19 contradicted headers, and a `fork` alarm |
+
+The second run could not complete, so the model lacked most credits and reported thousands of false
+violations that buried the real ones. Checks that need the model are now `unknown` in that case.
+
+## Limits
+
+- SIGKILL keeps the page cache, so a missing fsync is invisible; see [power-loss.md](power-loss.md).
+- A status read's position is bounded above only by when later transfers were first sent. A credit or
+  release that is visible before it commits would pass, unless it is then lost or moved.
+- Outages last seconds. The outbox limit and the 30 s flush of an autonomous link are not
+  targeted.
+- A seed fixes the random choices but not the timing, so a failure is investigated from its record.
