@@ -15,6 +15,8 @@ const NAME_PREFIX: &str = "mirror-data-";
 const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
 /// Bounds the dirty data that a sync of the log may have to wait for.
 const MAX_UNSYNCED_BYTES: u64 = 1 << 20;
+/// A longer extent is compared with the file's length before it is allocated.
+const MAX_UNCHECKED_READ_BYTES: u32 = 1 << 20;
 
 /// A checksummed range of a file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,6 +59,11 @@ impl DataFile {
     }
 
     pub fn read(&self, extent: Extent) -> io::Result<Vec<u8>> {
+        let end = extent.offset.saturating_add(extent.length.into());
+        if extent.length > MAX_UNCHECKED_READ_BYTES && end > self.file.get_length()? {
+            let message = format!("{extent:?} exceeds {}", format_name(self.id));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         let mut record = vec![0; extent.length as usize];
         self.file.read_at(extent.offset, &mut record)?;
         if crc32fast::hash(&record) != extent.checksum {
@@ -148,4 +155,18 @@ impl FileSet {
 
 fn format_name(id: u64) -> String {
     format!("{NAME_PREFIX}{id:010}")
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn extent_beyond_the_file_is_refused_before_allocation() {
+        let file = FileSet::open(Arc::new(MemoryDisk::new())).unwrap().create_file().unwrap();
+        let error = file.read(Extent { offset: 0, length: u32::MAX, checksum: 0 }).unwrap_err();
+        assert!(error.to_string().contains("exceeds mirror-data-"), "{error}");
+    }
 }
