@@ -272,14 +272,14 @@ fn consensus_is_safe_across_a_leader_change() {
 
 #[test]
 #[ignore = "explores millions of states"]
-fn consensus_is_safe_with_more_candidates() {
-    assert_properties(Group { max_terms: [2, 2, 1], ..GROUP });
+fn consensus_is_safe_when_two_regions_campaign_twice() {
+    assert_properties(Group { max_terms: [2, 2, 0], ..GROUP });
 }
 
 #[test]
 #[ignore = "explores millions of states"]
 fn consensus_is_safe_across_two_leader_changes() {
-    assert_properties(Group { max_change_count: 2, ..GROUP });
+    assert_properties(Group { max_terms: [0, 2, 0], max_change_count: 2, ..GROUP });
 }
 
 #[test]

@@ -33,6 +33,7 @@ where
     M: Send + Sync + 'static,
 {
     let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
-    let actions = builder.spawn_bfs().join().assert_any_discovery(property).into_actions();
+    let actions =
+        builder.threads(2).spawn_bfs().join().assert_any_discovery(property).into_actions();
     println!("{} steps: {actions:?}", actions.len());
 }
