@@ -38,6 +38,7 @@ of up to 240. Each seed ran on the head of that moment.
 | 4 | 150 s | 28,062 | 140; 249 | 11; 39; 19 | Pass |
 | 5 | 240 s | 40,288 | 278; 537 | 38; 58; 48 | Pass |
 | 6 | 150 s | 37,732 | 157; 336 | 22; 47; 15 | Pass |
+| 7 | 100 s | 40,605 | 151; 279 | 22; 32; 13 | Pass |
 
 No run lost, moved or repeated a write, or returned a wrong balance. Restricted to two cores, the
 default run of 3 x 3 passed in 67 s.
