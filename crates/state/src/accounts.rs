@@ -1,15 +1,14 @@
 //! The account table: copy-on-write pages in opening order, and a hash index over them.
 
-use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::sync::Arc;
 
-use hashbrown::HashTable;
 use zledger_types::{Account, AccountId, AccountStatus, Currency};
+
+use crate::index::{AccountIndex, RowIndex};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 const PAGE_SIZE: usize = 1024;
-/// The index grows one shard at a time, so that a rehash stalls execution only briefly.
-const SHARD_COUNT: usize = 1024;
 
 const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
@@ -112,16 +111,10 @@ impl Page {
     }
 }
 
-/// The position of an account in opening order.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RowIndex(u32);
-
 /// All accounts of a region. Accounts are never removed.
 pub(crate) struct Accounts {
     pages: Vec<Page>,
-    shards: Vec<HashTable<RowIndex>>,
-    /// Randomly seeded, because banks choose the ids. No output depends on it.
-    hasher: foldhash::fast::RandomState,
+    index: AccountIndex,
     row_count: usize,
     /// The height of the block in execution, with which changed rows are stamped.
     height: u64,
@@ -135,8 +128,7 @@ impl Accounts {
     pub fn new(sealed_height: u64, capacity: usize) -> Self {
         Self {
             pages: Vec::new(),
-            shards: vec![HashTable::with_capacity(capacity / SHARD_COUNT); SHARD_COUNT],
-            hasher: Default::default(),
+            index: AccountIndex::with_capacity(capacity),
             row_count: 0,
             height: sealed_height,
             sealed_height,
@@ -153,12 +145,22 @@ impl Accounts {
     }
 
     pub fn find(&self, id: AccountId) -> Option<RowIndex> {
-        let hash = self.hasher.hash_one(id.to_bits());
-        self.shards[get_shard_index(hash)].find(hash, |&index| self.get(index).id == id).copied()
+        self.index.find(self.index.hash_id(id), |index| self.get(index).id == id)
+    }
+
+    /// Loads the slots and then the rows of `ids` into the CPU cache. No load within a pass depends
+    /// on another, so the misses overlap, whereas one lookup takes two misses in series.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let hashes: Vec<_> = ids.map(|id| self.index.hash_id(id)).collect();
+        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.index.touch(hash)));
+        let rows: Vec<_> =
+            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        black_box(rows.iter().fold(0, |sum, &index| sum ^ self.get(index).available));
     }
 
     pub fn get(&self, index: RowIndex) -> &Row {
-        get_row(&self.pages, index)
+        let position = index.0 as usize;
+        &self.pages[position / PAGE_SIZE].rows()[position % PAGE_SIZE]
     }
 
     /// Returns the row for writing, and records that it changed.
@@ -186,9 +188,7 @@ impl Accounts {
         }
         self.pages[self.row_count / PAGE_SIZE].make_owned().push(row);
         self.row_count += 1;
-        let hash = self.hasher.hash_one(row.id.to_bits());
-        let rehash = |&index: &_| self.hasher.hash_one(get_row(&self.pages, index).id.to_bits());
-        self.shards[get_shard_index(hash)].insert_unique(hash, index, rehash);
+        self.index.insert(self.index.hash_id(row.id), index);
         index
     }
 
@@ -203,16 +203,6 @@ impl Accounts {
     pub fn freeze(&mut self) -> FrozenAccounts {
         FrozenAccounts { pages: self.pages.iter_mut().map(Page::share).collect() }
     }
-}
-
-fn get_row(pages: &[Page], index: RowIndex) -> &Row {
-    let position = index.0 as usize;
-    &pages[position / PAGE_SIZE].rows()[position % PAGE_SIZE]
-}
-
-/// Uses bits that the shard's own table does not: it takes the lowest and the top seven.
-fn get_shard_index(hash: u64) -> usize {
-    (hash >> 40) as usize % SHARD_COUNT
 }
 
 /// All accounts at one height, which another thread can read while execution continues.

@@ -7,7 +7,8 @@ use zledger_types::{
     StatusChange, SupplyChange, Totals, Transfer,
 };
 
-use crate::accounts::{Accounts, RowIndex};
+use crate::accounts::Accounts;
+use crate::index::RowIndex;
 
 /// The most money of one currency that can exist. Twice this still fits in a `u64`.
 const MAX_SUPPLY: u64 = MAX_REGION_COUNT as u64 * Amount::MAX.get();
@@ -61,6 +62,7 @@ impl Books {
         currency: Currency,
         items: &[(AccountId, Amount)],
     ) -> Result<(), Reason> {
+        self.accounts.prefetch(items.iter().map(|&(id, _)| id));
         let indexes: Vec<_> =
             items.iter().map(|&(id, _)| self.find_open(id, currency)).collect::<Result<_, _>>()?;
         let sum: u128 = items.iter().map(|&(_, amount)| u128::from(amount)).sum();

@@ -105,6 +105,7 @@ impl Channel {
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
+        books.accounts.prefetch(parcel.transfers.iter().map(|transfer| transfer.credit_account));
         let mut refusals = Vec::new();
         for (offset, transfer) in (0..).zip(&parcel.transfers) {
             let flows = self.flows.entry(transfer.currency).or_default();
@@ -146,6 +147,11 @@ impl Channel {
             self.load_resolving(outbox)?;
             let holds = self.resolving.as_ref().expect("the hold is in a closed parcel");
             let index = (self.view.resolved_count - holds.first_sequence) as usize;
+            if offset == 0 || index == 0 {
+                let upcoming =
+                    holds.transfers[index..].iter().take((parcel.count - offset) as usize);
+                books.accounts.prefetch(upcoming.map(|transfer| transfer.debit_account));
+            }
             let transfer = &holds.transfers[index];
             let is_refund = parcel.refusals.get(refunded.len()).is_some_and(|r| r.offset == offset);
             books.resolve(transfer, is_refund);

@@ -18,6 +18,9 @@ use crate::channel::Channel;
 use crate::relations::Relations;
 use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
 
+/// The accounts of this many requests fit in the first-level cache.
+const PREFETCH_REQUEST_COUNT: usize = 128;
+
 /// The state of one region.
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
@@ -121,8 +124,11 @@ impl Ledger {
         self.books.accounts.begin_block(height);
         let (mut results, mut checkpoints) = (BlockResults::default(), Vec::new());
         results.outcomes.reserve_exact(block.requests.len());
-        for request in &block.requests {
-            results.outcomes.push(self.execute_request(request, outbox)?);
+        for requests in block.requests.chunks(PREFETCH_REQUEST_COUNT) {
+            self.books.accounts.prefetch(requests.iter().flat_map(list_accounts).flatten());
+            for request in requests {
+                results.outcomes.push(self.execute_request(request, outbox)?);
+            }
         }
         for command in &block.commands {
             results.commands.push(self.execute_command(command, outbox, &mut checkpoints)?);
@@ -217,5 +223,16 @@ impl Ledger {
             checkpoints: self.relations.checkpoint_tree.head(),
         };
         Ok(Seal { head, changes: AccountChanges { previous_height, height, accounts } })
+    }
+}
+
+/// Returns the accounts of this region that a frequent type of request looks up.
+fn list_accounts(request: &Request) -> [Option<AccountId>; 2] {
+    match request {
+        Request::Transfer(Transfer { debit_account: payer, credit_account: payee, .. }) => {
+            [Some(*payer), Some(*payee).filter(|payee| payee.region() == payer.region())]
+        }
+        Request::OpenAccount(id, _) => [Some(*id), None],
+        _ => [None, None],
     }
 }

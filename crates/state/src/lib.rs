@@ -11,6 +11,7 @@
 mod accounts;
 mod books;
 mod channel;
+mod index;
 mod ledger;
 mod outbox;
 mod relations;

@@ -1,0 +1,122 @@
+//! The map from an account id's hash to its row: linear probing over 64-bit slots.
+//!
+//! A library hash table would serve single lookups as well. This one exists because it can touch
+//! the slots of many ids before any is needed, so that their cache misses overlap.
+
+use std::hash::BuildHasher;
+
+use zledger_types::AccountId;
+
+/// The index grows one shard at a time, so that a rehash stalls execution only briefly.
+const SHARD_COUNT: usize = 1024;
+const MIN_SHARD_SLOTS: usize = 8;
+const EMPTY: u64 = u64::MAX;
+
+/// The position of an account in opening order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RowIndex(pub u32);
+
+/// The low bits select the shard. The high half, the fingerprint, selects the slot.
+#[derive(Clone, Copy)]
+pub(crate) struct IdHash(u64);
+
+impl IdHash {
+    fn fingerprint(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    fn shard_index(self) -> usize {
+        self.0 as usize % SHARD_COUNT
+    }
+}
+
+/// A used slot holds a fingerprint above a row index. At most 80% are used.
+#[derive(Clone)]
+struct Shard {
+    slots: Box<[u64]>,
+    used_count: usize,
+}
+
+impl Shard {
+    /// Returns a shard that `entry_count` entries fill to about two thirds.
+    fn new(entry_count: usize) -> Self {
+        Self { slots: vec![EMPTY; entry_count * 3 / 2 + MIN_SHARD_SLOTS].into(), used_count: 0 }
+    }
+
+    fn get_home(&self, fingerprint: u32) -> usize {
+        ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    /// Returns the position of the first slot from the home on that is empty or `is_match`.
+    fn probe(&self, fingerprint: u32, mut is_match: impl FnMut(u64) -> bool) -> usize {
+        let mut position = self.get_home(fingerprint);
+        while self.slots[position] != EMPTY && !is_match(self.slots[position]) {
+            position = if position + 1 == self.slots.len() { 0 } else { position + 1 };
+        }
+        position
+    }
+
+    fn insert(&mut self, slot: u64) {
+        if self.used_count * 5 >= self.slots.len() * 4 {
+            let old = std::mem::replace(self, Self::new(self.used_count * 5 / 4));
+            old.slots.iter().filter(|&&slot| slot != EMPTY).for_each(|&slot| self.insert(slot));
+        }
+        self.slots[self.probe((slot >> 32) as u32, |_| false)] = slot;
+        self.used_count += 1;
+    }
+}
+
+pub(crate) struct AccountIndex {
+    shards: Vec<Shard>,
+    /// Randomly seeded, because banks choose the ids. No output depends on it.
+    hasher: foldhash::quality::RandomState,
+}
+
+impl AccountIndex {
+    pub fn with_capacity(capacity: usize) -> Self {
+        let shards = vec![Shard::new(capacity / SHARD_COUNT); SHARD_COUNT];
+        Self { shards, hasher: Default::default() }
+    }
+
+    pub fn hash_id(&self, id: AccountId) -> IdHash {
+        IdHash(self.hasher.hash_one(id.to_bits()))
+    }
+
+    /// Returns the first slot that a lookup of `hash` reads, without branching on it.
+    pub fn touch(&self, hash: IdHash) -> u64 {
+        let shard = &self.shards[hash.shard_index()];
+        shard.slots[shard.get_home(hash.fingerprint())]
+    }
+
+    /// Returns the first row with the fingerprint of `hash` that `is_match`.
+    pub fn find(&self, hash: IdHash, is_match: impl Fn(RowIndex) -> bool) -> Option<RowIndex> {
+        let (shard, fingerprint) = (&self.shards[hash.shard_index()], hash.fingerprint());
+        let position = shard.probe(fingerprint, |slot| {
+            (slot >> 32) as u32 == fingerprint && is_match(RowIndex(slot as u32))
+        });
+        Some(shard.slots[position]).filter(|&slot| slot != EMPTY).map(|slot| RowIndex(slot as u32))
+    }
+
+    pub fn insert(&mut self, hash: IdHash, row: RowIndex) {
+        assert!(row.0 < u32::MAX, "a region has fewer than 2^32 - 1 accounts");
+        let slot = u64::from(hash.fingerprint()) << 32 | u64::from(row.0);
+        self.shards[hash.shard_index()].insert(slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_hashes_at_the_end_of_a_shard_stay_distinct_through_growth() {
+        let (mut index, hash) = (AccountIndex::with_capacity(0), IdHash(u64::MAX));
+        for row in (0..200).map(RowIndex) {
+            assert_eq!(index.find(hash, |found| found == row), None);
+            index.insert(hash, row);
+        }
+        for row in (0..200).map(RowIndex) {
+            assert_eq!(index.find(hash, |found| found == row), Some(row));
+        }
+    }
+}
