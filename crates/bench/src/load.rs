@@ -20,8 +20,9 @@ use crate::parallel::count_cores;
 use crate::scenario::{Load, Rate};
 use crate::session::Recording;
 
-/// The request rate at which a shard's thread is about half busy.
-const REQUESTS_PER_SECOND_PER_SHARD: f64 = 6000.0;
+/// The request rate at which a shard's thread is about a fifth busy. A busier one adds its own
+/// queueing delay to the tail.
+const REQUESTS_PER_SECOND_PER_SHARD: f64 = 1500.0;
 /// The cost of one batch item, relative to that of a request.
 const ITEM_COST: f64 = 0.03;
 const MAX_SHARDS_PER_REGION: usize = 8;
@@ -37,7 +38,7 @@ pub struct LoadGenerator {
 impl LoadGenerator {
     pub fn start(context: &Arc<Context>) -> Result<Self> {
         let region_count = context.layout.get_region_count();
-        let max_count = (count_cores() / (4 * region_count)).clamp(1, MAX_SHARDS_PER_REGION);
+        let max_count = (count_cores() / (3 * region_count)).clamp(1, MAX_SHARDS_PER_REGION);
         let needed_count = context.scenario.list_loads()?.iter().map(count_needed_shards).max();
         let shard_count = needed_count.unwrap_or(1).clamp(1, max_count);
         let mut generator = Self { loads: Vec::new(), shards: Vec::new() };
