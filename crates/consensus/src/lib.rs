@@ -31,7 +31,7 @@ mod writes;
 pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinConfig};
 pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};
-pub use message::Message;
+pub use message::{Message, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, Tally, Trust};
 pub use rejoin::{Marker, RejoinWait};

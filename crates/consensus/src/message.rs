@@ -85,7 +85,27 @@ pub(crate) enum VoteKind {
     Transfer,
 }
 
+/// What waits for a [`Message`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Only the recipient's own execution.
+    Commit,
+    /// A commit or a read, unless a quorum has the message without this recipient.
+    Quorum,
+    /// Something that no other recipient can provide.
+    Always,
+}
+
 impl Message {
+    /// Tells a caller that batches messages which ones it can delay.
+    pub fn get_urgency(&self) -> Urgency {
+        match self.body {
+            Body::Commit { .. } => Urgency::Commit,
+            Body::Append { .. } | Body::Heartbeat { .. } => Urgency::Quorum,
+            _ => Urgency::Always,
+        }
+    }
+
     /// Returns the entries that the message carries, for the caller's accounting.
     pub fn get_entries(&self) -> &[Entry] {
         match &self.body {

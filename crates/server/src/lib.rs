@@ -1,8 +1,8 @@
 //! The replica process: threads, sockets and files.
 //!
 //! Each actor of [`zledger_replica`] has its own thread. The node's thread also does the I/O of
-//! the connections between replicas, so that a consensus message crosses no thread boundary. A
-//! shared runtime serves the HTTP API and the links to other regions.
+//! the connections between replicas, so that a consensus message crosses no thread boundary. The HTTP
+//! API and the links to other regions have a runtime each, so that a replay delays no request.
 
 mod attestation;
 mod backend;
@@ -71,7 +71,8 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         .thread_name("network")
         .enable_all()
         .build()?;
-    let _runtime_guard = runtime.enter();
+    let wan_runtime = wan::create_runtime(config)?;
+    let _runtime_guard = wan_runtime.enter();
 
     let (senders, receivers) = ports::create_queues();
     let (peer_network, peer_queues) = PeerNetwork::new(config, genesis.clone(), signer.region)?;
@@ -141,6 +142,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     });
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
+    wan_runtime.shutdown_background();
     result
 }
 

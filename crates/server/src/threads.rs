@@ -16,6 +16,9 @@ use crate::queue::Queued;
 
 /// The most inputs that an actor handles between two polls.
 const MAX_INPUT_BATCH: usize = 1024;
+/// The threads that no local transfer waits for, and their nice value.
+const BACKGROUND_THREADS: [&str; 2] = ["mirror", "maintenance"];
+const BACKGROUND_NICE: i32 = 5;
 
 /// The error that ended a thread, and what to do about it.
 pub(crate) type Failure = (Recovery, anyhow::Error);
@@ -46,6 +49,15 @@ pub(crate) fn start_actors(
     Ok((replica.service, failure_receiver))
 }
 
+/// Makes the calling thread yield to those on a local transfer's path when cores are scarce.
+pub(crate) fn lower_priority() {
+    // Only Linux gives each thread its own nice value.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(zledger_replica::knob("NICE",BACKGROUND_NICE as f64) as i32) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
 /// Reports the failure of any thread, because a replica without one of its actors is unusable.
 #[derive(Clone)]
 struct Spawner {
@@ -62,6 +74,9 @@ impl Spawner {
     ) -> io::Result<()> {
         let Self { ports, health, failures } = self.clone();
         let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            if BACKGROUND_THREADS.contains(&name) {
+                lower_priority();
+            }
             let Err(error) = run(&ports);
             let recovery = health.record_failure(&error);
             _ = failures.send((

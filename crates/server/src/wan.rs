@@ -4,12 +4,24 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
+use tokio::runtime::Runtime;
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
 use zledger_types::{Genesis, Lane, RegionId, Signer};
 use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
 use crate::queue::Queued;
+use crate::threads::lower_priority;
+
+/// Returns a runtime with a thread for each link, up to `worker_threads`.
+pub(crate) fn create_runtime(config: &ServerConfig) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.remote_regions.len().clamp(1, config.get_worker_threads()))
+        .thread_name("wan")
+        .on_thread_start(lower_priority)
+        .enable_all()
+        .build()
+}
 
 /// Starts the transport on the current runtime. It stays inactive until the replica leads.
 pub(crate) fn start(

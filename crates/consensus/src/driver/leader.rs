@@ -1,5 +1,7 @@
 //! Replicates entries, admits unproven members, and advances the commit index.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, ProgressState};
@@ -50,6 +52,18 @@ impl<L: LogSource> Consensus<L> {
             self.send(successor, Body::TimeoutNow);
             self.step_down();
         }
+    }
+
+    /// Returns the followers without which the leader still has a majority of proven members with
+    /// the longest logs. An unproven follower is never listed.
+    pub fn list_spare_followers(&self) -> Vec<u8> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let is_proven = |peer: &u8| {
+            matches!(leadership.members[usize::from(*peer)].identity, Some((_, Trust::Proven)))
+        };
+        let mut followers: Vec<_> = self.config.list_peers().filter(is_proven).collect();
+        followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
+        followers.into_iter().skip(usize::from(self.config.member_count / 2)).collect()
     }
 
     pub(super) fn start_leadership(&mut self) {

@@ -5,6 +5,7 @@ mod admission;
 mod batcher;
 mod disk;
 mod handover;
+mod fanout;
 mod pacer;
 mod reads;
 mod seal_timer;
@@ -22,6 +23,7 @@ use zledger_types::{Command, DiskAttestation, Now, Position, Request};
 
 use self::batcher::{Answer, Batcher};
 use self::disk::DiskState;
+use self::fanout::Fanout;
 use self::reads::Reads;
 use self::tickets::{SubmitReply, Tickets};
 use crate::context::Context;
@@ -33,7 +35,7 @@ pub(crate) const TICK_US: u64 = 10_000;
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 /// Batching is self-clocked: a block is formed as soon as fewer than this many are uncommitted.
-const MAX_UNCOMMITTED_BLOCKS: u64 = 2;
+const MAX_UNCOMMITTED_BLOCKS: u64 = 1;
 /// The most payload that may wait in the executor's queue.
 const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
 
@@ -142,6 +144,7 @@ pub struct Node {
     /// The term and leader that `tickets` belong to.
     epoch: (u64, Option<u8>),
     leader_state: Option<(Leadership, Batcher)>,
+    fanout: Fanout,
     tickets: Tickets,
     reads: Reads,
     /// The last block that was passed to the executor.
@@ -158,6 +161,7 @@ impl Node {
     pub(crate) fn new(context: Arc<Context>, consensus: Consensus<LogReader>, seed: u64) -> Self {
         Self {
             dispatched_height: context.history.get_height(),
+            fanout: Fanout::new(context.replica_count()),
             context,
             consensus,
             epoch: (0, None),
@@ -178,6 +182,7 @@ impl Node {
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Answer(ticket, answer) => self.tickets.handle_answer(ticket, answer),
             NodeMessage::Forward { term, ticket, submission } => {
+                self.fanout.record_submission(from, ports.now().monotonic_us);
                 let result = match &mut self.leader_state {
                     Some((leadership, batcher)) if leadership.term == term => {
                         batcher.push_submission((from, ticket), submission, ports.now())
@@ -253,7 +258,7 @@ impl Node {
             let status = self.consensus.get_status();
             let (_, batcher) = self.leader_state.as_mut()?;
             batcher.advance(now, self.context.history.get_height());
-            if status.last_index >= self.dispatched_height + MAX_UNCOMMITTED_BLOCKS {
+            if status.last_index >= self.dispatched_height + crate::knob("FLIGHT",MAX_UNCOMMITTED_BLOCKS as f64) as u64 {
                 return None;
             }
             let due_time_us = batcher.get_due_time_us();
@@ -276,9 +281,14 @@ impl Node {
         if let Some(batch) = output.write {
             ports.send(batch);
         }
+        let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
+        self.fanout.observe(now_us, &consensus.get_status(), || if crate::knob("SPARE",1.0)>0.0 { consensus.list_spare_followers() } else { vec![] });
         for (to, message) in output.messages {
-            ports.send((to, PeerMessage::Node(NodeMessage::Consensus(message))));
+            self.fanout.push(to, message, now_us);
         }
+        self.fanout.release(if crate::knob("HOLD",1.0)>0.0 { now_us } else { u64::MAX }, |to, message| {
+            ports.send((to, PeerMessage::Node(NodeMessage::Consensus(message))));
+        });
         if let Some(grant) = output.read {
             self.reads.handle_grant(grant);
         }
@@ -362,7 +372,8 @@ impl Actor for Node {
             if self.consensus.get_status() == status
                 && !self.reads.is_ready(self.get_answerable_height())
             {
-                return Ok(Some(self.next_tick_us.min(due_time_us)));
+                let release_time_us = self.fanout.get_wake_time_us().unwrap_or(u64::MAX);
+                return Ok(Some(self.next_tick_us.min(due_time_us).min(release_time_us)));
             }
         }
     }
