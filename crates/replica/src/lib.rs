@@ -53,9 +53,3 @@ pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use zledger_consensus::{DiskOrigin, WriteBatch};
-
-/// Experiment knob.
-pub fn knob(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    ALL.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
-}

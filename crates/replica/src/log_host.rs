@@ -50,7 +50,7 @@ impl Actor for Preallocation {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let delay_us = if crate::knob("FILL",1.0)>0.0 && self.0.run_step()? { 5_000 } else { PREALLOCATION_INTERVAL_US };
+        let delay_us = if self.0.run_step()? { 5_000 } else { PREALLOCATION_INTERVAL_US };
         Ok(Some(ports.now().monotonic_us + delay_us))
     }
 }

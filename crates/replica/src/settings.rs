@@ -41,7 +41,7 @@ impl Default for Settings {
             tolerated_rollbacks: 1,
             snapshot_interval: 4_000_000,
             block_cache_weight: 200_000,
-            background_bytes_per_second: 16 << 20,
+            background_bytes_per_second: 8 << 20,
             scrub_bytes_per_second: 2 << 20,
             scrub_pause_ms: 10_000,
             min_available_bytes: 1 << 30,

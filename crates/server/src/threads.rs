@@ -53,7 +53,7 @@ pub(crate) fn start_actors(
 pub(crate) fn lower_priority() {
     // Only Linux gives each thread its own nice value.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(zledger_replica::knob("NICE",BACKGROUND_NICE as f64) as i32) {
+    if let Err(error) = rustix::process::nice(BACKGROUND_NICE) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }

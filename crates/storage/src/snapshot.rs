@@ -16,7 +16,7 @@ const END_MARKER: u32 = u32::MAX;
 /// A chunk's length and the checksum of that length.
 const PREFIX_SIZE: usize = 4 + CHECKSUM_SIZE;
 /// Bounds the writeback that a log sync on the same device can queue behind.
-const SYNC_INTERVAL_BYTES: usize = 1 << 20;
+const SYNC_INTERVAL_BYTES: usize = 256 << 10;
 
 /// Writes one snapshot. A directory has at most one writer at a time.
 #[derive(Debug)]
@@ -38,7 +38,7 @@ impl SnapshotWriter {
         Ok(Self { disk, file, height, offset: HEADER_SIZE, buffer: Vec::new(), failure })
     }
 
-    /// Appends a chunk of at most 1 GiB. Syncs after each MiB, so the caller can pace the I/O.
+    /// Appends a chunk of at most 1 GiB. Syncs every 256 KiB, so the caller can pace the I/O.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         if chunk.len() > MAX_CHUNK_SIZE {
             let size = chunk.len();

@@ -14,7 +14,7 @@ use zledger_storage::{Disk, File};
 const NAME_PREFIX: &str = "mirror-data-";
 const MAX_SHARED_FILE_BYTES: u64 = 4 << 20;
 /// Bounds the dirty data that a sync of the log may have to wait for.
-const MAX_UNSYNCED_BYTES: u64 = 1 << 20;
+const MAX_UNSYNCED_BYTES: u64 = 256 << 10;
 /// A longer extent is compared with the file's length before it is allocated.
 const MAX_UNCHECKED_READ_BYTES: u32 = 1 << 20;
 

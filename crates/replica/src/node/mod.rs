@@ -4,8 +4,8 @@
 mod admission;
 mod batcher;
 mod disk;
-mod handover;
 mod fanout;
+mod handover;
 mod pacer;
 mod reads;
 mod seal_timer;
@@ -258,7 +258,7 @@ impl Node {
             let status = self.consensus.get_status();
             let (_, batcher) = self.leader_state.as_mut()?;
             batcher.advance(now, self.context.history.get_height());
-            if status.last_index >= self.dispatched_height + crate::knob("FLIGHT",MAX_UNCOMMITTED_BLOCKS as f64) as u64 {
+            if status.last_index >= self.dispatched_height + MAX_UNCOMMITTED_BLOCKS {
                 return None;
             }
             let due_time_us = batcher.get_due_time_us();
@@ -282,11 +282,11 @@ impl Node {
             ports.send(batch);
         }
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
-        self.fanout.observe(now_us, &consensus.get_status(), || if crate::knob("SPARE",1.0)>0.0 { consensus.list_spare_followers() } else { vec![] });
+        self.fanout.observe(now_us, &consensus.get_status(), || consensus.list_spare_followers());
         for (to, message) in output.messages {
             self.fanout.push(to, message, now_us);
         }
-        self.fanout.release(if crate::knob("HOLD",1.0)>0.0 { now_us } else { u64::MAX }, |to, message| {
+        self.fanout.release(now_us, |to, message| {
             ports.send((to, PeerMessage::Node(NodeMessage::Consensus(message))));
         });
         if let Some(grant) = output.read {

@@ -5,13 +5,13 @@
 //! is far above the live arrival rate, so a backlog always shrinks.
 
 /// Rates are in holds and outcomes per second.
-const MIN_RATE: f64 = 100_000.0;
-const INITIAL_RATE: f64 = 400_000.0;
-const MAX_RATE: f64 = 8_000_000.0;
+const MIN_RATE: f64 = 260_000.0;
+const INITIAL_RATE: f64 = 300_000.0;
+const MAX_RATE: f64 = 2_000_000.0;
 /// The most that the token bucket holds, and so the largest slice in one block.
-const MAX_SLICE_WEIGHT: f64 = 2048.0;
+const MAX_SLICE_WEIGHT: f64 = 768.0;
 /// The mean latency of a period may be this multiple of the baseline, plus the margin.
-const TARGET_RATIO: f64 = 1.5;
+const TARGET_RATIO: f64 = 1.4;
 const TARGET_MARGIN_US: f64 = 200.0;
 const PERIOD_US: u64 = 50_000;
 /// The weight of one period in the baseline's moving average.
@@ -38,7 +38,7 @@ struct Period {
 impl Pacer {
     pub fn new(now_us: u64) -> Self {
         Self {
-            rate: crate::knob("INITRATE",INITIAL_RATE),
+            rate: INITIAL_RATE,
             tokens: MAX_SLICE_WEIGHT,
             refilled_at_us: now_us,
             baseline_us: None,
@@ -55,7 +55,7 @@ impl Pacer {
     /// Advances the clock. `has_backlog` says whether deliveries are waiting for the pacer.
     pub fn advance(&mut self, now_us: u64, has_backlog: bool) {
         let elapsed_seconds = (now_us - self.refilled_at_us) as f64 / 1e6;
-        self.tokens = (self.tokens + self.rate * elapsed_seconds).min(crate::knob("SLICE",MAX_SLICE_WEIGHT));
+        self.tokens = (self.tokens + self.rate * elapsed_seconds).min(MAX_SLICE_WEIGHT);
         self.refilled_at_us = now_us;
         self.period.has_backlog |= has_backlog;
         if now_us >= self.period.start_us + PERIOD_US {
@@ -84,9 +84,9 @@ impl Pacer {
             .then(|| period.latency_sum_us as f64 / period.latency_count as f64);
         if period.has_backlog {
             let is_slow = mean_us.zip(self.baseline_us).is_some_and(|(mean_us, baseline_us)| {
-                mean_us > baseline_us * crate::knob("RATIO",TARGET_RATIO) + TARGET_MARGIN_US
+                mean_us > baseline_us * TARGET_RATIO + TARGET_MARGIN_US
             });
-            self.rate = (self.rate * if is_slow { 0.85 } else { 1.08 }).clamp(crate::knob("MINRATE",MIN_RATE), crate::knob("MAXRATE",MAX_RATE));
+            self.rate = (self.rate * if is_slow { 0.85 } else { 1.08 }).clamp(MIN_RATE, MAX_RATE);
         } else if let Some(mean_us) = mean_us {
             let baseline_us = self.baseline_us.get_or_insert(mean_us);
             *baseline_us += BASELINE_GAIN * (mean_us.min(*baseline_us * 2.0) - *baseline_us);
@@ -115,8 +115,8 @@ mod tests {
 
     #[test]
     fn rate_converges_where_latency_meets_its_target() {
-        let delivered = run_replay(|rate| 1000 + (rate / 500.0) as u64);
-        assert!((280_000.0..400_000.0).contains(&delivered), "{delivered}");
+        let delivered = run_replay(|rate| 1000 + (rate / 1000.0) as u64);
+        assert!((480_000.0..690_000.0).contains(&delivered), "{delivered}");
     }
 
     #[test]

@@ -68,7 +68,7 @@ impl Default for IndexOptions {
             memtable_entries: 1 << 18,
             merge_fanout: 8,
             filter_cache_bytes: 128 << 20,
-            step_entries: 1 << 16,
+            step_entries: 1 << 14,
         }
     }
 }
