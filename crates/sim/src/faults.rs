@@ -3,18 +3,10 @@
 //! Any number of replicas may be down at once. Only damage to disks is limited, to the fault model
 //! within which a region is safe and recovers without an operator: see [`World::is_tolerable`].
 
-use std::io;
-
-use zledger_consensus::{QuorumRule, Tally, Trust};
-use zledger_replica::{
-    DiskOrigin, Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand,
-};
-use zledger_storage::{Disk, Fault};
+use zledger_replica::{Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand};
 use zledger_types::{Command, Control, RegionId};
 
-use crate::PlantedBug;
 use crate::coverage::Counter;
-use crate::disk::is_derived;
 use crate::machine::Address;
 use crate::process::Thread;
 use crate::scenario::{HOUR_US, MILLISECOND_US, SECOND_US};
@@ -72,7 +64,7 @@ pub(crate) enum FaultStep {
     Generate,
     /// Injects a random fault that centers on the replica.
     Inject(Address),
-    /// Cuts the power, unless the disk has already reached its [`Fault::FailAfter`].
+    /// Cuts the power, unless the disk has already reached its `Fault::FailAfter`.
     CutPower(Address),
     ClearDiskError(Address),
     Restore(Address),
@@ -223,7 +215,7 @@ impl World {
         replicas.filter(|&other| other == address || self.random.draw_bool(probability)).collect()
     }
 
-    fn restart_processes(&mut self, targets: &[Address]) {
+    pub fn restart_processes(&mut self, targets: &[Address]) {
         for &address in targets {
             self.kill_process(address);
             self.schedule_restart(address);
@@ -239,177 +231,6 @@ impl World {
             self.coverage.count(Counter::ActorStall);
             let thread = self.random.choose_item(&Thread::ALL);
             process.threads[thread as usize].stalled_until_us = until_us;
-        }
-    }
-
-    /// Promotes the replicas of `region` that have rejoined.
-    pub fn update_trust(&mut self, region: RegionId) {
-        for address in self.list_replicas(region) {
-            let is_losing_power = self.is_losing_power(address);
-            let machine = &mut self.machines[address];
-            let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
-                && !is_losing_power
-                && !machine.has_corrupt_log
-            {
-                machine.trust = Trust::Proven;
-            }
-        }
-    }
-
-    /// Returns whether the region, with `targets` lowered to `trust`, is still a quorum, and has at
-    /// most as many damaged disks as it could survive if none of them were detected.
-    pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
-        let get_trust = |address| {
-            let limit = if targets.contains(&address) { trust } else { Trust::Proven };
-            self.machines[address].trust.min(limit)
-        };
-        let tally: Tally = self
-            .list_replicas(targets[0].region)
-            .filter(|&it| !self.machines[it].is_retired)
-            .map(get_trust)
-            .collect();
-        let tolerated_rollbacks = self.scenario.settings.tolerated_rollbacks;
-        tally.behind_count <= tolerated_rollbacks
-            && QuorumRule::new(self.scenario.replica_count, tolerated_rollbacks).is_quorum(tally)
-    }
-
-    fn is_losing_power(&self, address: Address) -> bool {
-        matches!(self.machines[address].disk_fault, Some(Fault::FailAfter(_)))
-    }
-
-    /// The power fails at once, or after a few more disk operations, which tears a procedure.
-    fn begin_power_loss(&mut self, targets: &[Address]) -> bool {
-        if !self.is_tolerable(targets, Trust::Unverified) {
-            return false;
-        }
-        let delay_us = self.random.choose_item(&[0, 20 * MILLISECOND_US, SECOND_US]);
-        for &address in targets {
-            let machine = &mut self.machines[address];
-            machine.trust = machine.trust.min(Trust::Unverified);
-            machine
-                .set_disk_fault(Some(Fault::FailAfter(self.random.draw_logarithmic(1..=64) - 1)));
-            self.schedule_event(self.now_us + delay_us, Event::Fault(FaultStep::CutPower(address)));
-        }
-        true
-    }
-
-    fn inject_disk_error(&mut self, address: Address, until_us: u64) {
-        if !self.is_losing_power(address) {
-            let fault = self.random.choose_item(&[Fault::FailSync, Fault::StorageFull]);
-            self.machines[address].set_disk_fault(Some(fault));
-            self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
-        }
-    }
-
-    /// Without a restart, only the scrub or a read of old data finds the damage.
-    fn corrupt_disk(&mut self, address: Address) {
-        for _ in 0..self.random.draw_uniform(1..=6) {
-            self.flip_bits(address).expect("the disk has no injected error");
-        }
-        if self.random.draw_bool(0.5) {
-            self.restart_processes(&[address]);
-        }
-    }
-
-    /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
-    /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
-    fn flip_bits(&mut self, address: Address) -> io::Result<()> {
-        let is_primary = self.random.draw_bool(0.5) && self.is_tolerable(&[address], Trust::Behind);
-        let machine = &mut self.machines[address];
-        let mut names = machine.disk.list()?;
-        names.retain(|name| is_derived(name) != is_primary);
-        if names.is_empty() || machine.disk_fault.is_some() {
-            return Ok(());
-        }
-        let name = &names[self.random.draw_index(names.len())];
-        let file = machine.disk.open(name)?;
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_at(0, &mut bytes)?;
-        // Most of a log segment is preallocated space.
-        let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
-        let offset = self.random.draw_index(last_offset + 1);
-        tracing::info!(name, offset, "flipping bits");
-        // The log corrects a single bit by itself, and needs a peer for more.
-        let bit = 1 << self.random.draw_index(8);
-        let mask = self.random.choose_item(&[bit, !bit, !bit]);
-        file.write_at(offset as u64, &[bytes[offset] ^ mask])?;
-        self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
-        machine.has_flipped_bit = true;
-        if is_primary {
-            (machine.has_corrupt_log, machine.trust) = (true, Trust::Behind);
-        }
-        file.sync()
-    }
-
-    /// Stops the machine for a change of its disk, with or without a reboot, if that is tolerable.
-    fn prepare_disk_change(&mut self, address: Address) -> bool {
-        self.update_trust(address.region);
-        if !self.is_tolerable(&[address], Trust::Behind) {
-            return false;
-        }
-        if self.random.draw_bool(0.5) {
-            self.cut_power(address)
-        } else {
-            self.kill_process(address)
-        }
-        self.machines[address].set_disk_fault(None);
-        self.machines[address].trust = Trust::Behind;
-        self.schedule_restart(address);
-        true
-    }
-
-    fn wipe_disk(&mut self, address: Address) {
-        if self.prepare_disk_change(address) {
-            self.coverage.count(Counter::DiskWipe);
-            self.machines[address].format_disk(DiskOrigin::Replaced, self.random.draw_bytes());
-        }
-    }
-
-    fn restore_disk(&mut self, address: Address) -> bool {
-        let backup = self.machines[address].backup.take();
-        let Some(backup) = backup.filter(|_| self.prepare_disk_change(address)) else {
-            return false;
-        };
-        tracing::info!(%address, "restored a disk");
-        let machine = &mut self.machines[address];
-        machine.disk = backup.disk;
-        if self.planted.bug == Some(PlantedBug::VoteWithRestoredDisk) {
-            machine.ports.0.marker.replace(backup.marker);
-        }
-        self.coverage.count(Counter::DiskRestore);
-        self.coverage
-            .count_if(machine.ports.0.marker.borrow().is_none(), Counter::UndetectedRestore);
-        true
-    }
-
-    /// Cuts off the largest minority and saves the disk of one other replica. Later these form a
-    /// majority that lacks everything committed in between.
-    fn prepare_rollback_election(&mut self, region: RegionId) {
-        let mut replicas: Vec<_> = self.list_replicas(region).collect();
-        self.random.shuffle_items(&mut replicas);
-        let stale = replicas.split_off(replicas.len() / 2 + 1);
-        let until_us = self.now_us + self.random.draw_uniform(SECOND_US..=2 * SECOND_US);
-        self.cut_paths(&stale, &replicas, until_us);
-        self.cut_paths(&replicas, &stale, until_us);
-        self.machines[replicas[0]].save_backup();
-        self.schedule_event(
-            until_us,
-            Event::Fault(FaultStep::ElectWithRollback(replicas[0], stale)),
-        );
-    }
-
-    fn elect_with_rollback(&mut self, restored: Address, stale: &[Address]) {
-        if !self.restore_disk(restored) {
-            return;
-        }
-        self.coverage.count(Counter::RollbackElection);
-        self.schedule_event(self.now_us, Event::Start(restored));
-        for address in self.list_replicas(restored.region) {
-            if address != restored && !stale.contains(&address) {
-                self.kill_process(address);
-                self.schedule_event(self.now_us + 2 * SECOND_US, Event::Start(address));
-            }
         }
     }
 
@@ -435,7 +256,7 @@ impl World {
         }
     }
 
-    fn cut_paths(&mut self, senders: &[Address], recipients: &[Address], until_us: u64) {
+    pub fn cut_paths(&mut self, senders: &[Address], recipients: &[Address], until_us: u64) {
         for (&from, to) in senders.iter().flat_map(|a| recipients.iter().map(move |b| (a, b))) {
             self.lan.get_path(from, to.replica).cut_until_us =
                 until_us.min(self.scenario.safety_end_us);

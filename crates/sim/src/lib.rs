@@ -12,6 +12,7 @@ mod check;
 mod client;
 mod coverage;
 mod disk;
+mod disk_faults;
 mod event_queue;
 mod faults;
 mod lan;
