@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
 use zledger_client::Method;
-use zledger_client::api::{Checkpoint, Outcome, OutcomeStatus, Status, Uuid};
+use zledger_client::api::{Checkpoint, Outcome, OutcomeStatus, Status, TransferRequest, Uuid};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
@@ -174,10 +174,27 @@ impl Fixture {
             counters
         };
         let counters = list_counters().await;
+        let client = cluster.get_client("bank-1").with_retries(false);
         let stopped =
             [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];
         for transfer in &stopped {
-            assert_eq!(cluster.send_transfer(transfer).await.status, OutcomeStatus::Held);
+            // `sg` holds the transfer only if it has not yet learned of the alarm about itself.
+            wait_until("the transfer is refused", async || {
+                match client
+                    .send_transfer(&TransferRequest { id: Uuid::new_v4(), ..transfer.clone() })
+                    .await
+                {
+                    Ok(outcome) => {
+                        assert_eq!(
+                            (outcome.status, &*outcome.position.region),
+                            (OutcomeStatus::Held, "sg")
+                        );
+                        false
+                    }
+                    Err(error) => error.to_string().contains("stopped by an alarm about sg"),
+                }
+            })
+            .await;
         }
 
         // These take several round trips longer than an open channel would need for `stopped`.
@@ -196,9 +213,6 @@ impl Fixture {
         .await;
 
         assert_eq!(list_counters().await, counters);
-        for transfer in &stopped {
-            assert_eq!(cluster.get_transfer(transfer).await.status, OutcomeStatus::Held);
-        }
         let status = cluster.controller.get_status().await.unwrap();
         assert_eq!(status.list_exits().next(), None);
     }

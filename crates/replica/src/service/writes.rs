@@ -4,7 +4,7 @@ use std::io;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, BankId, Position, ReceiptMode, Request, RequestResult, ServiceError,
+    Acknowledgement, BankId, Position, ReceiptMode, RegionId, Request, RequestResult, ServiceError,
 };
 
 use super::Service;
@@ -51,7 +51,7 @@ impl<P: Ports> Service<P> {
             let (known, submission) =
                 self.read_blocks(bank, requests.len(), |reader| look_up(requests, reader)).await?;
             self.check_disk_limit(&submission.requests)?;
-            self.check_outbox_limit(&submission.requests)?;
+            self.check_channels(&submission.requests)?;
             let result = if submission.requests.is_empty() {
                 // The status of a resent transfer must be current, like any other read.
                 self.read_state(deadline_us, |_| Ok(Vec::new())).await?
@@ -101,24 +101,35 @@ impl<P: Ports> Service<P> {
         Ok(())
     }
 
-    /// Refuses new transfers to a region whose outbox is full. Local transfers are unaffected.
-    fn check_outbox_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let (view, limit) =
-            (self.context.history.get_view(), self.context.settings.link.max_buffered_count);
-        let mut destinations = requests.iter().filter_map(|request| match request {
+    /// Refuses new transfers to a region whose outbox is full, or whose channel is stopped, so that
+    /// the hold could never end. Local transfers are unaffected.
+    fn check_channels(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let (context, view) = (&self.context, self.context.history.get_view());
+        let get_name = |region: RegionId| &context.genesis.regions()[region.index()].name;
+        let destinations = requests.iter().filter_map(|request| match request {
             Request::Transfer(transfer) => Some(transfer.credit_account.region()),
             _ => None,
         });
-        let full = destinations.find(|&region| {
-            let peer = view.peers.get(region.index()).filter(|_| region != self.context.region());
-            peer.is_some_and(|peer| peer.sent_count - peer.resolved_count >= limit)
-        });
-        full.map_or(Ok(()), |region| {
-            let name = &self.context.genesis.regions()[region.index()].name;
-            Err(ServiceError::Overloaded(format!(
-                "the outbox for {name} has reached max_buffered_count, {limit} transfers"
-            )))
-        })
+        for region in destinations.filter(|&region| region != context.region()) {
+            let Some(peer) = view.peers.get(region.index()) else { continue };
+            if let Some(alarm) =
+                peer.alarm.as_ref().or(view.peers[context.region().index()].alarm.as_ref())
+            {
+                return Err(ServiceError::Unavailable(format!(
+                    "the channel to {} is stopped by an alarm about {}",
+                    get_name(region),
+                    get_name(alarm.region)
+                )));
+            }
+            let limit = context.settings.link.max_buffered_count;
+            if peer.sent_count - peer.resolved_count >= limit {
+                return Err(ServiceError::Overloaded(format!(
+                    "the outbox for {} has reached max_buffered_count, {limit} transfers",
+                    get_name(region)
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn acknowledge(
