@@ -4,7 +4,7 @@
 
 Consensus, storage, the gateway and the mirror each had a randomized test with its own stand-ins for the rest. Nothing ran them together under faults, apart from process tests that take seconds per fault and cannot be replayed. The budget was 10,000 seeds in about 8 minutes on 12 cores: 576 ms per seed.
 
-All times below are from a 32-thread AMD EPYC that other builds and clusters kept at a load average of 70 to 160, so they are upper bounds.
+All times below are from a 32-thread AMD EPYC that other builds and clusters kept at a load average of 25 to 240, so they are upper bounds.
 
 ## Decisions
 
@@ -53,3 +53,4 @@ Each has a regression test in its own crate, because any change to the product o
 | Seeds | Failures | CPU per seed | Wall time on 12 threads |
 |---|---|---|---|
 | 100000..110000, before the last two fixes | 4, listed above | 423 ms | 499 s |
+| 200000..210000, after all fixes | 0 | 380 ms | 318 s |
