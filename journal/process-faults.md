@@ -62,6 +62,9 @@ scenario measures that.
   that the heads of about 60 seals/s fill such a link, and no range is verifiable before its head
   arrives. At 4 Mbit/s the drain is even. **Links near 1 Mbit/s are a known weakness**: heads are not
   coalesced when the link is congested.
+  A second review found the new tests as strict about leader faults: they assert that each fault lands
+  inside the drain, and the exact credit. But the old workload was valid. It failed on a stall of the
+  product, which is not fixed, and which these tests no longer reach.
 - **A link that flaps every 3 s stalls the drain until a flush.** Each relapse lengthens the hold-down
   beyond the 3 s that the link is up. With the default `flush_age_ms` the drain stood still for up to
   four cycles, until its oldest hold was 30 s old, and then finished within two. That is the

@@ -65,6 +65,11 @@ Two failures were the checker's own. It expected the id of a status change in th
 the account's id; the documents did not say, and now do. And it took a 404 from a region that a
 transfer never involved for a lost transfer.
 
+A second review found all three old expectations wrong. The id is still compared exactly, and
+`linearizability` still requires the 404 from a region that is not involved. `held` is allowed only
+for a refusal, and never after that region said `refunded`. One gap remains: the final lookups ask only
+the source, so a destination that reported a refusal as `held` forever would pass.
+
 ## The checker can fail
 
 Besides the planted records, two throwaway builds ran on 3 x 3 with seed 1.
@@ -84,4 +89,6 @@ violations that buried the real ones. Checks that need the model are now `unknow
   release that is visible before it commits would pass, unless it is then lost or moved.
 - Outages last seconds. The outbox limit and the 30 s flush of an autonomous link are not
   targeted.
+- While a minority is down, `progress` requires only settled transfers and local reads. It does not
+  see that remote reads depend on the three mirror holders.
 - A seed fixes the random choices but not the timing, so a failure is investigated from its record.

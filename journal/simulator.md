@@ -48,6 +48,8 @@ Each has a regression test in its own crate, because any change to the product o
 - Seed 104018 failed because the model dropped a currency whose totals were all zero, and a head keeps its row.
 - With exact timers, load and faults at first kept their usual rates, and one virtual hour of 3 x 3 had not finished after 124 s of CPU. They are now as sparse as with late timers.
 
+A second review found the currency check wrong and its replacement as strict: only rows that are all zero are dropped, on both sides, and the replicas' heads must still be identical. The required write was wrong too, but its replacement is broader than needed: it avoids a dead link even when the outbox has room, so only the process tests require a new hold during an outage. The review also found an exemption that hides a limit of the product: final remote reads are skipped while a majority of the mirror holders is down, although two of the three holders are a minority of seven replicas. `docs/guarantees.md` now states that limit.
+
 ## Long runs
 
 | Seeds | Failures | CPU per seed | Wall time on 12 threads |

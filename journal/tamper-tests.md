@@ -59,6 +59,15 @@ last case the majority certifies the rewrite, and the one honest replica is the 
 - A replica restarts once on its way into quarantine. The first version of the tests ran the watcher
   in that gap of about 150 ms, and three of four failed. One round cannot judge a replica that it
   cannot reach, so the tests now wait for the restart. A continuous watcher sees it a round later.
+  A second review found the first version wrong, because an unreachable replica is by design not a
+  finding, and the replacement as strict: the wait is bounded, and the alarm must now also survive
+  the restart. No test runs a continuous watcher across the gap.
+- **Transfers over a stopped channel were acknowledged, and then held forever.** They now get 503, and
+  `assert_region_is_stopped` expects that instead of `held`. A second review found the old expectation
+  wrong, but the replacement weaker in one respect: usually no hold enters the channel, so the
+  unchanged counters show little, and nothing asserts that an earlier hold stays held. Only the `geo`
+  and `state` tests still offer a hold to a stopped channel. A hold placed behind a cut link before
+  the rewrite would restore the check.
 
 ## The audit in every benchmark
 
