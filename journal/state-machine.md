@@ -8,7 +8,7 @@ The options below were compared by reasoning, except where a figure is given.
 
 ## Accounts
 
-Rows are 32 bytes in opening order, in pages of 1,024, with a hash index of 32-bit row numbers in 1,024 shards. That is 744 MB for 18 million accounts. A single table would rehash for a large part of a second when it grows; a shard rehashes about 14,000 rows.
+Rows are 32 bytes in opening order, in pages of 1,024, with a hash index of row numbers in 1,024 shards. That is about 800 MB for 18 million accounts. A single table would rehash for a large part of a second when it grows; a shard rehashes about 14,000 rows.
 
 For snapshots and mirror scans:
 
@@ -18,6 +18,8 @@ For snapshots and mirror scans:
 - **Chosen:** a page is either owned or shared. Freezing shares all 17,600 pages, the first write to a page that is still shared copies 32 KiB, and the reader releases pages as it goes.
 
 Each row carries the height of its last change in spare bits. That gives both the list of accounts that changed since the last seal, without a set, and a scan of everything that changed after any height.
+
+The first index was `hashbrown`'s `HashTable<u32>`. A profile of a replay put 42% of the executor's time in its lookups: three cache misses in series (control bytes, slot, row), and no way to start them early. The index is now linear probing over slots that hold a fingerprint and a row number, and execution first touches the slots and then the rows of a whole parcel in loops without dependencies. PREFETCH_FIGURES
 
 ## Holds
 

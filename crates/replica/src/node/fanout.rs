@@ -1,4 +1,4 @@
-//! Which followers the leader keeps waiting.
+//! When the leader sends its consensus messages to each follower.
 //!
 //! A commit needs only a majority, so the leader sends at once to just enough followers, and
 //! batches the stream to the *spare* ones. Each of those then wakes and syncs about 100 times a
@@ -6,7 +6,7 @@
 //! become the new majority. Only the timing of messages changes, which consensus never relies on.
 //! See `journal/spare-followers.md`.
 
-use zledger_consensus::{Message, Status, Urgency};
+use zledger_consensus::{Status, Urgency};
 
 /// The longest time that a message is held.
 const MAX_DELAY_US: u64 = 10_000;
@@ -19,18 +19,18 @@ const LATE_LIMITS_US: (u64, u64) = (1_500, MAX_DELAY_US);
 /// The weight of one commit in the moving average of the wait.
 const WAIT_GAIN: f64 = 0.02;
 
-#[derive(Clone, Default)]
-struct Peer {
-    held: Vec<Message>,
+#[derive(Clone)]
+struct Peer<M> {
+    held: Vec<M>,
     /// When `held` must be sent.
     deadline_us: u64,
     is_spare: bool,
     has_clients_until_us: u64,
 }
 
-pub(super) struct Fanout {
+pub(super) struct Fanout<M> {
     /// By replica index.
-    peers: Vec<Peer>,
+    peers: Vec<Peer<M>>,
     commit_index: u64,
     /// Since when an entry has been waiting without the commit index advancing.
     waiting_since_us: Option<u64>,
@@ -39,10 +39,12 @@ pub(super) struct Fanout {
     is_broadcasting: bool,
 }
 
-impl Fanout {
+impl<M: Clone> Fanout<M> {
     pub fn new(replica_count: u8) -> Self {
+        let peer =
+            Peer { held: Vec::new(), deadline_us: 0, is_spare: false, has_clients_until_us: 0 };
         Self {
-            peers: vec![Peer::default(); replica_count.into()],
+            peers: vec![peer; replica_count.into()],
             commit_index: 0,
             waiting_since_us: None,
             mean_wait_us: 0.0,
@@ -79,10 +81,10 @@ impl Fanout {
         self.is_broadcasting |= is_late || !status.is_leader;
     }
 
-    pub fn push(&mut self, replica: u8, message: Message, now_us: u64) {
+    pub fn push(&mut self, replica: u8, urgency: Urgency, message: M, now_us: u64) {
         let peer = &mut self.peers[usize::from(replica)];
         let can_wait = now_us >= peer.has_clients_until_us
-            && match message.get_urgency() {
+            && match urgency {
                 Urgency::Commit => true,
                 Urgency::Quorum => peer.is_spare,
                 Urgency::Always => false,
@@ -96,7 +98,7 @@ impl Fanout {
     }
 
     /// Calls `send` with each message that is due, in the order in which they were pushed.
-    pub fn release(&mut self, now_us: u64, mut send: impl FnMut(u8, Message)) {
+    pub fn release(&mut self, now_us: u64, mut send: impl FnMut(u8, M)) {
         for (replica, peer) in (0..).zip(&mut self.peers) {
             if self.is_broadcasting || peer.deadline_us <= now_us {
                 peer.held.drain(..).for_each(|message| send(replica, message));
@@ -115,5 +117,63 @@ impl Fanout {
         let (min_us, max_us) = LATE_LIMITS_US;
         let limit_us = ((self.mean_wait_us * LATE_RATIO) as u64).clamp(min_us, max_us);
         self.waiting_since_us.map(|since_us| since_us + limit_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_status(commit_index: u64, last_index: u64) -> Status {
+        Status { is_leader: true, commit_index, last_index, ..Status::default() }
+    }
+
+    /// Returns the fanout of leader 0 of three, whose spare follower is 2.
+    fn create_fanout() -> Fanout<&'static str> {
+        let mut fanout = Fanout::new(3);
+        fanout.observe(0, &create_status(1, 1), || vec![2]);
+        fanout
+    }
+
+    fn take_sent(fanout: &mut Fanout<&'static str>, now_us: u64) -> Vec<(u8, &'static str)> {
+        let mut sent = Vec::new();
+        fanout.release(now_us, |replica, message| sent.push((replica, message)));
+        sent
+    }
+
+    #[test]
+    fn spare_follower_gets_its_messages_in_order_at_the_deadline() {
+        let mut fanout = create_fanout();
+        fanout.push(1, Urgency::Quorum, "append", 0);
+        fanout.push(2, Urgency::Quorum, "append", 0);
+        fanout.push(2, Urgency::Commit, "commit", 900);
+        assert_eq!(take_sent(&mut fanout, 900), [(1, "append")]);
+        assert_eq!(fanout.get_wake_time_us(), Some(MAX_DELAY_US));
+        assert_eq!(take_sent(&mut fanout, MAX_DELAY_US), [(2, "append"), (2, "commit")]);
+    }
+
+    #[test]
+    fn late_commit_reaches_every_follower_and_selects_a_new_spare() {
+        let mut fanout = create_fanout();
+        fanout.observe(0, &create_status(1, 2), Vec::new);
+        fanout.push(2, Urgency::Quorum, "first", 0);
+        let late_us = fanout.get_wake_time_us().unwrap();
+        assert_eq!(late_us, LATE_LIMITS_US.0);
+        fanout.observe(late_us, &create_status(1, 2), Vec::new);
+        assert_eq!(take_sent(&mut fanout, late_us), [(2, "first")]);
+        fanout.observe(2000, &create_status(2, 3), || vec![1]);
+        (1..=2).for_each(|replica| fanout.push(replica, Urgency::Quorum, "second", 2000));
+        assert_eq!(take_sent(&mut fanout, 2000), [(2, "second")]);
+    }
+
+    #[test]
+    fn nothing_is_held_from_a_follower_whose_clients_wait() {
+        let mut fanout = create_fanout();
+        fanout.push(2, Urgency::Quorum, "append", 0);
+        fanout.push(2, Urgency::Always, "read grant", 5);
+        assert_eq!(take_sent(&mut fanout, 5), [(2, "append"), (2, "read grant")]);
+        fanout.record_submission(2, 10);
+        fanout.push(2, Urgency::Commit, "commit", 20);
+        assert_eq!(take_sent(&mut fanout, 20), [(2, "commit")]);
     }
 }

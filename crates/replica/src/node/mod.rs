@@ -35,6 +35,7 @@ pub(crate) const TICK_US: u64 = 10_000;
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 /// Batching is self-clocked: a block is formed as soon as fewer than this many are uncommitted.
+/// A second one saves no latency when syncs are scarce; see `journal/spare-followers.md`.
 const MAX_UNCOMMITTED_BLOCKS: u64 = 1;
 /// The most payload that may wait in the executor's queue.
 const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
@@ -144,7 +145,7 @@ pub struct Node {
     /// The term and leader that `tickets` belong to.
     epoch: (u64, Option<u8>),
     leader_state: Option<(Leadership, Batcher)>,
-    fanout: Fanout,
+    fanout: Fanout<zledger_consensus::Message>,
     tickets: Tickets,
     reads: Reads,
     /// The last block that was passed to the executor.
@@ -284,7 +285,7 @@ impl Node {
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
         self.fanout.observe(now_us, &consensus.get_status(), || consensus.list_spare_followers());
         for (to, message) in output.messages {
-            self.fanout.push(to, message, now_us);
+            self.fanout.push(to, message.get_urgency(), message, now_us);
         }
         self.fanout.release(now_us, |to, message| {
             ports.send((to, PeerMessage::Node(NodeMessage::Consensus(message))));

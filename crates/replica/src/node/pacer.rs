@@ -4,11 +4,11 @@
 //! raises the rate while the latency stays near that baseline, and lowers it otherwise. The floor
 //! is far above the live arrival rate, so a backlog always shrinks.
 
-/// Rates are in holds and outcomes per second.
+/// Rates are in holds and outcomes per second. The floor drains a four-hour backlog within a minute.
 const MIN_RATE: f64 = 260_000.0;
 const INITIAL_RATE: f64 = 300_000.0;
 const MAX_RATE: f64 = 2_000_000.0;
-/// The most that the token bucket holds, and so the largest slice in one block.
+/// The most that the token bucket holds. A block takes this much, plus at most one parcel.
 const MAX_SLICE_WEIGHT: f64 = 768.0;
 /// The mean latency of a period may be this multiple of the baseline, plus the margin.
 const TARGET_RATIO: f64 = 1.4;
