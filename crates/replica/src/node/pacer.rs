@@ -10,6 +10,8 @@ const INITIAL_RATE: f64 = 300_000.0;
 const MAX_RATE: f64 = 2_000_000.0;
 /// The most that the token bucket holds. A block takes this much, plus at most one parcel.
 const MAX_SLICE_WEIGHT: f64 = 768.0;
+/// When blocks are too rare to carry the floor rate in such slices, the bucket fills up to this.
+const MAX_FLOOR_SLICE_WEIGHT: f64 = 4096.0;
 /// The mean latency of a period may be this multiple of the baseline, plus the margin.
 const TARGET_RATIO: f64 = 1.4;
 const TARGET_MARGIN_US: f64 = 200.0;
@@ -55,7 +57,10 @@ impl Pacer {
     /// Advances the clock. `has_backlog` says whether deliveries are waiting for the pacer.
     pub fn advance(&mut self, now_us: u64, has_backlog: bool) {
         let elapsed_seconds = (now_us - self.refilled_at_us) as f64 / 1e6;
-        self.tokens = (self.tokens + self.rate * elapsed_seconds).min(MAX_SLICE_WEIGHT);
+        let refill =
+            |rate: f64, capacity: f64| (self.tokens + rate * elapsed_seconds).min(capacity);
+        self.tokens =
+            refill(self.rate, MAX_SLICE_WEIGHT).max(refill(MIN_RATE, MAX_FLOOR_SLICE_WEIGHT));
         self.refilled_at_us = now_us;
         self.period.has_backlog |= has_backlog;
         if now_us >= self.period.start_us + PERIOD_US {
@@ -117,6 +122,18 @@ mod tests {
     fn rate_converges_where_latency_meets_its_target() {
         let delivered = run_replay(|rate| 1000 + (rate / 1000.0) as u64);
         assert!((480_000.0..690_000.0).contains(&delivered), "{delivered}");
+    }
+
+    #[test]
+    fn floor_holds_at_a_hundred_blocks_per_second() {
+        let (mut pacer, mut delivered) = (Pacer::new(0), 0.0);
+        for now_us in (0..=1_000_000).step_by(10_000) {
+            pacer.advance(now_us, true);
+            while pacer.try_spend(256) {
+                delivered += 256.0;
+            }
+        }
+        assert!(delivered >= MIN_RATE, "{delivered}");
     }
 
     #[test]
