@@ -185,7 +185,7 @@ impl<S: GatewayStore> Gateway<S> {
             let is_verified = heads.is_session_verified(id);
             router.set_verified(id, is_verified);
             peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
-            peer.poll_heads(cut, store, outputs)?;
+            peer.poll_heads(now, cut, store, outputs)?;
             if is_verified {
                 peer.poll_ranges(now, store, outputs)?;
             }

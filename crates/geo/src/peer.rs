@@ -146,12 +146,14 @@ impl Peer {
     /// Sends this region's head in `cut`.
     pub fn poll_heads(
         &mut self,
+        now: Now,
         cut: &Cut,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
-        senders.heads.poll_messages(cut, store, outputs)
+        let can_send_holds = self.link.get_send_limit().is_none() && !senders.holds.is_backlogged();
+        senders.heads.poll_messages(now, cut, can_send_holds, store, outputs)
     }
 
     /// Sends the parcels that the last head sent covers.

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_types::{CertifiedHead, Cut, Head, Lane, PrefixProof, RegionId, Tree};
+use zledger_types::{CertifiedHead, Cut, Head, Lane, Now, PrefixProof, RegionId, Tree};
 
 use super::chain::MAX_UNPROVEN_COUNT;
 use crate::GatewayStore;
@@ -11,6 +11,10 @@ use crate::message::{
     ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
 };
 use crate::output::Outputs;
+
+/// A head that no parcel waits for is sent at most this often. One per seal, with its proofs and
+/// signatures, would take about 1 Mbit/s from a replay.
+const IDLE_HEAD_INTERVAL_MS: u64 = 250;
 
 /// The state of one session's heads.
 pub(crate) struct HeadSender {
@@ -21,6 +25,7 @@ pub(crate) struct HeadSender {
     base_sizes: TreeSizes,
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
+    next_idle_send_ms: u64,
     /// The heights that the peer wants proven.
     requested_heights: Vec<u64>,
 }
@@ -34,6 +39,7 @@ impl HeadSender {
             epoch: cursor.epoch,
             base_sizes: cursor.proven_sizes,
             sent: Cut::new(0),
+            next_idle_send_ms: 0,
             requested_heights: requested_heights.copied().collect(),
         }
     }
@@ -52,16 +58,21 @@ impl HeadSender {
         self.sent.get_head(self.region).filter(|head| head.height() == self.base_sizes[0])
     }
 
-    /// Sends this region's head in `cut` if it is new, and the proofs that the peer asked for.
+    /// Sends this region's head in `cut` if it is new and due, and the proofs that the peer asked for.
     pub fn poll_messages(
         &mut self,
+        now: Now,
         cut: &Cut,
+        can_send_holds: bool,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         if let Some(head) = &cut.0[self.region.index()]
             && head.head.height() > self.sent.get_height(self.region)
+            && (now.monotonic_ms() >= self.next_idle_send_ms
+                || self.covers_new_parcels(&head.head, can_send_holds))
         {
+            self.next_idle_send_ms = now.monotonic_ms() + IDLE_HEAD_INTERVAL_MS;
             let update = self.create_update(head, cut, store)?;
             outputs.send(self.peer, Lane::Control, &Message::Head(update));
             if head.head.height() > self.base_sizes[0] {
@@ -77,6 +88,13 @@ impl HeadSender {
             }
         }
         Ok(())
+    }
+
+    fn covers_new_parcels(&self, head: &Head, can_send_holds: bool) -> bool {
+        self.get_shared_head().is_none_or(|shared| {
+            let [old, new] = [shared, head].map(|head| &head.channels[self.peer.index()]);
+            old.outcomes != new.outcomes || (can_send_holds && old.holds != new.holds)
+        })
     }
 
     /// A head below the peer's is sent too. The peer ignores it if this leader is merely deposed,

@@ -54,6 +54,11 @@ impl StreamSender {
         }
     }
 
+    /// Returns whether a new parcel would wait behind several full ranges.
+    pub fn is_backlogged(&self) -> bool {
+        self.inflight_bytes > 4 * get_profile(self.stream).range_bytes as u64
+    }
+
     /// Sends parcels below `end_index`, with proofs in the tree of `tree_size >= end_index`.
     pub fn poll_ranges(
         &mut self,
