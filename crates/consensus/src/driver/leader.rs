@@ -55,7 +55,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Returns the followers without which the leader still has a majority of proven members with
-    /// the longest logs. An unproven follower is never listed.
+    /// the longest durable logs. An unproven follower is never listed.
     pub fn list_spare_followers(&self) -> Vec<u8> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
         let is_proven = |peer: &u8| {
@@ -63,7 +63,10 @@ impl<L: LogSource> Consensus<L> {
         };
         let mut followers: Vec<_> = self.config.list_peers().filter(is_proven).collect();
         followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
-        followers.into_iter().skip(usize::from(self.config.member_count / 2)).collect()
+        let log = &self.raft.raft_log;
+        let is_own_disk_behind = log.persisted < log.committed;
+        let needed_count = self.config.member_count / 2 + u8::from(is_own_disk_behind);
+        followers.into_iter().skip(needed_count.into()).collect()
     }
 
     pub(super) fn start_leadership(&mut self) {
