@@ -1,14 +1,15 @@
 //! The part of a checkpoint that mirrors need.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::Checkpoint;
+use zledger_types::{Checkpoint, RegionView};
 
 /// A checkpoint that holders are to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub number: u64,
-    /// Indexed by region.
-    pub heads: Vec<TargetHead>,
+    /// Indexed by region. A stopped region has `None`: it sends no more changes, so waiting for
+    /// it could freeze the reads of every other region.
+    pub heads: Vec<Option<TargetHead>>,
 }
 
 /// One region's head. The default is the empty region.
@@ -26,14 +27,16 @@ impl TargetHead {
     }
 }
 
-impl From<&Checkpoint> for Target {
-    fn from(checkpoint: &Checkpoint) -> Self {
-        let heads = checkpoint.cut.0.iter().map(|certified| {
-            certified.as_ref().map_or_else(TargetHead::default, |certified| TargetHead {
-                accounts_height: certified.head.accounts_height,
-                height: certified.head.height(),
-                time_ms: certified.head.time_ms,
-            })
+impl Target {
+    pub fn new(checkpoint: &Checkpoint, view: &RegionView) -> Self {
+        let heads = checkpoint.cut.0.iter().zip(&view.peers).map(|(certified, peer)| {
+            let head =
+                certified.as_ref().map_or_else(TargetHead::default, |certified| TargetHead {
+                    accounts_height: certified.head.accounts_height,
+                    height: certified.head.height(),
+                    time_ms: certified.head.time_ms,
+                });
+            peer.alarm.is_none().then_some(head)
         });
         Self { number: checkpoint.number, heads: heads.collect() }
     }

@@ -121,6 +121,14 @@ impl Fixture {
         self.assert_finding(REPLAY, &["fork", "rollback", "invalid_head"]).await;
     }
 
+    /// Cuts the link between `sg` and `va`, and returns a transfer that is held behind it.
+    async fn hold_transfer(&self, payer: &str, payee: &str) -> TransferRequest {
+        self.cluster.controller.cut(Some(["sg", "va"]), false).await.unwrap();
+        let transfer = build_transfer(payer, payee, 1);
+        assert_eq!(self.cluster.send_transfer(&transfer).await.status, OutcomeStatus::Held);
+        transfer
+    }
+
     async fn save_disks(&self) {
         for replica in self.cluster.topology.list_region_replicas("sg") {
             self.cluster.controller.save_disk(&replica).await.unwrap();
@@ -157,7 +165,8 @@ impl Fixture {
     }
 
     /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
-    async fn assert_region_is_stopped(&self, kinds: &[&str]) {
+    /// `held` is from [`Self::hold_transfer`], and must not move once its link is healed.
+    async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
         let cluster = &self.cluster;
         for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
             let status = self.wait_for_alarm(&replica, kinds).await;
@@ -174,6 +183,7 @@ impl Fixture {
             counters
         };
         let counters = list_counters().await;
+        cluster.controller.heal(None, false).await.unwrap();
         let client = cluster.get_client("bank-1").with_retries(false);
         let stopped =
             [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];
@@ -197,7 +207,7 @@ impl Fixture {
             .await;
         }
 
-        // These take several round trips longer than an open channel would need for `stopped`.
+        // These take several round trips longer than an open channel would need for `held`.
         cluster.settle_transfer("fra:1:1", "va:1:1", 5).await;
         cluster.settle_transfer("va:1:1", "fra:1:1", 7).await;
         let local = cluster.send_transfer(&build_transfer("fra:1:1", "fra:1:2", 3)).await;
@@ -213,6 +223,7 @@ impl Fixture {
         .await;
 
         assert_eq!(list_counters().await, counters);
+        assert_eq!(cluster.get_transfer(held).await.status, OutcomeStatus::Held);
         let status = cluster.controller.get_status().await.unwrap();
         assert_eq!(status.list_exits().next(), None);
     }
@@ -226,13 +237,14 @@ async fn check_resigned_rewrite(alteration: &str, first_payee: &str, replica_cou
     fixture.wait_until_checkpointed("sg", height).await;
     fixture.assert_no_finding().await;
 
+    let held = fixture.hold_transfer("sg:1:2", "va:1:2").await;
     let command = format!("dev tamper --dir CLUSTER sg --alteration {alteration} --rehash");
     fixture.restart_region(&command).await;
     fixture.assert_evidence(VERIFY_RECEIPTS, &["fork"]).await;
     fixture.assert_evidence(WATCH_PINNED, &["fork"]).await;
     fixture.assert_evidence(WATCH_UNPINNED, &["fork"]).await;
     fixture.assert_export_fails(&["fork"]).await;
-    fixture.assert_region_is_stopped(&["fork"]).await;
+    fixture.assert_region_is_stopped(&["fork"], &held).await;
 }
 
 #[tokio::test]
@@ -263,12 +275,13 @@ async fn restore_below_a_checkpoint_is_proven() {
 
     // The rollback becomes a fork once the restored chain has grown past the witnesses.
     let kinds = ["rollback", "fork"];
+    let held = fixture.hold_transfer("va:1:2", "sg:1:2").await;
     fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
     fixture.assert_evidence(VERIFY_RECEIPTS, &kinds).await;
     fixture.assert_evidence(WATCH_PINNED, &kinds).await;
     fixture.assert_evidence(WATCH_UNPINNED, &kinds).await;
     fixture.assert_export_fails(&kinds).await;
-    fixture.assert_region_is_stopped(&kinds).await;
+    fixture.assert_region_is_stopped(&kinds, &held).await;
 }
 
 #[tokio::test]

@@ -73,10 +73,14 @@ impl Coordinator {
             }
         }
         for (origin, feed) in &mut self.feeds {
+            let Some(head) = target.heads[origin.index()] else {
+                *feed = Feed::new(*origin);
+                continue;
+            };
             let heights = (self.holders.iter()).map(|(&holder, progress)| {
                 (holder, progress.status.origins[origin.index()].height)
             });
-            feed.poll(context, target.heads[origin.index()], heights.collect(), &mut self.scan_ids);
+            feed.poll(context, head, heights.collect(), &mut self.scan_ids);
         }
     }
 
@@ -100,7 +104,7 @@ impl Coordinator {
             latest.number > target.number && now_ms >= self.targeted_at_ms + interval_ms
         });
         if is_due {
-            self.target = Some(latest.as_ref().into());
+            self.target = Some(Target::new(latest, view));
             self.targeted_at_ms = now_ms;
         }
     }

@@ -11,7 +11,7 @@ use super::layer::Layer;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedCheckpoint {
     pub number: u64,
-    /// Indexed by region. The holder's own region has `None`.
+    /// Indexed by region. The holder's own region and a stopped region have `None`.
     pub heads: Vec<Option<PinnedHead>>,
 }
 

@@ -125,10 +125,12 @@ impl Store {
     /// Pins and commits `target` if every origin's top layer has the accounts of its head.
     pub fn pin_if_reached(&mut self, target: &Target) -> io::Result<()> {
         let heads: Vec<_> = (target.heads.iter().enumerate())
-            .map(|(origin, head)| self.match_head(origin, head))
+            .map(|(origin, head)| self.match_head(origin, head.as_ref()?))
             .collect();
         let checkpoints = &mut self.contents.checkpoints;
-        let is_reached = heads.iter().flatten().count() == heads.len() - 1;
+        let is_reached = (0..heads.len()).all(|origin| {
+            origin == self.own_region || heads[origin].is_some() == target.heads[origin].is_some()
+        });
         let is_new = checkpoints.last().is_none_or(|last| last.number < target.number);
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {
             return Ok(());

@@ -48,7 +48,12 @@ impl<P: Ports> Service<P> {
     ) -> Result<RemoteAccount, ServiceError> {
         self.wait_until_current().await?;
         let context = &self.context;
-        let checkpoint = context.history.get_view().readable_checkpoint;
+        let view = context.history.get_view();
+        if view.peers[id.region().index()].alarm.is_some() {
+            let cause = "the account's region is stopped by an alarm";
+            return Err(ServiceError::Unavailable(cause.to_owned()));
+        }
+        let checkpoint = view.readable_checkpoint;
         if checkpoint < min_checkpoint.max(1) {
             return Err(ServiceError::Unavailable(format!(
                 "remote accounts are readable at checkpoint {checkpoint}, which is below {}",
