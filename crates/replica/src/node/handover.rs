@@ -9,9 +9,11 @@ use zledger_consensus::Status;
 /// A write is slow if it takes this many times as long as its commit, plus `MIN_EXCESS_US`.
 const LATENCY_FACTOR: u64 = 4;
 const MIN_EXCESS_US: u64 = 50_000;
-/// A handover follows only slow writes for this long, whether that is many writes or a stalled
+/// A handover follows a series of slow writes of this length, whether that is many writes or a stalled
 /// one. A leadership therefore lasts at least this long.
 const SLOW_PERIOD_US: u64 = 2_000_000;
+/// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
+const RECOVERY_WRITE_COUNT: u32 = 2;
 
 /// One entry whose write is being timed.
 struct Sample {
@@ -25,6 +27,7 @@ pub(super) struct SlowDiskDetector {
     sample: Option<Sample>,
     /// The start of the first write in the current series of slow ones.
     slow_since_us: Option<u64>,
+    fast_write_count: u32,
 }
 
 impl SlowDiskDetector {
@@ -48,7 +51,13 @@ impl SlowDiskDetector {
             .is_some_and(|latency_us| elapsed_us > LATENCY_FACTOR * latency_us + MIN_EXCESS_US);
         let slow_since_us = self.slow_since_us.unwrap_or(sample.appended_at_us);
         if status.durable_index >= sample.index {
-            (self.sample, self.slow_since_us) = (None, is_slow.then_some(slow_since_us));
+            self.sample = None;
+            if is_slow {
+                (self.slow_since_us, self.fast_write_count) = (Some(slow_since_us), 0);
+            } else if self.slow_since_us.is_some() {
+                self.fast_write_count += 1;
+                self.slow_since_us.take_if(|_| self.fast_write_count == RECOVERY_WRITE_COUNT);
+            }
         }
         is_slow && now_us - slow_since_us >= SLOW_PERIOD_US
     }
