@@ -90,10 +90,14 @@ impl HeadSender {
         Ok(())
     }
 
+    /// Parcels for other regions count too. Those regions relay the head, and the peer could not
+    /// record their heads until it had this one with a proof.
     fn covers_new_parcels(&self, head: &Head, can_send_holds: bool) -> bool {
         self.get_shared_head().is_none_or(|shared| {
-            let [old, new] = [shared, head].map(|head| &head.channels[self.peer.index()]);
-            old.outcomes != new.outcomes || (can_send_holds && old.holds != new.holds)
+            shared.channels.iter().zip(&head.channels).enumerate().any(|(index, (old, new))| {
+                let are_holds_due = can_send_holds || index != self.peer.index();
+                old.outcomes != new.outcomes || (are_holds_due && old.holds != new.holds)
+            })
         })
     }
 
