@@ -28,6 +28,8 @@ The two runs that would have tested no zero-filling and two uncommitted blocks d
 
 Feedback stays, because a fixed rate is right for only one machine, but between narrower limits: a slice of 768, a target of 1.4x, and a floor of 260,000/s, which drains the reference backlog in under a minute. Background writes sync every 256 KiB instead of every MiB, at 8 MiB/s instead of 16, on threads of lower priority, and QUIC has its own threads. These were changed together and measured only together, in the reference run of `docs/performance.md`.
 
+The small slice had a flaw. In a reference run during which the host took 40% of the virtual CPUs' time, a region committed only about 100 blocks/s. Slices of 768 then carried half of the floor, and the drain took 105 s. The bucket now keeps filling at the floor rate, up to 4,096, when blocks are rare.
+
 ## What is left
 
 A 15 s drain needs 1.1 million/s. Replay inside Raft entries cannot give that at this p99, because a local transfer waits for the sync and the execution of the slice in its block. Staging parcels on the replicas ahead of time, and ordering only their ranges, is not built.

@@ -19,7 +19,7 @@ For snapshots and mirror scans:
 
 Each row carries the height of its last change in spare bits. That gives both the list of accounts that changed since the last seal, without a set, and a scan of everything that changed after any height.
 
-The first index was `hashbrown`'s `HashTable<u32>`. A profile of a replay put 42% of the executor's time in its lookups: three cache misses in series (control bytes, slot, row), and no way to start them early. The index is now linear probing over slots that hold a fingerprint and a row number, and execution first touches the slots and then the rows of a whole parcel in loops without dependencies. PREFETCH_FIGURES
+The first index was `hashbrown`'s `HashTable<u32>`. A profile of a replay put 42% of the executor's time in its lookups: three cache misses in series (control bytes, slot, row), and no way to start them early. The index is now linear probing over slots that hold a fingerprint and a row number, and execution first touches the slots and then the rows of a whole parcel in loops without dependencies. With and without those loops, on a fully loaded machine, three alternating runs of the `measure_replay` example (18 million accounts, uniform traffic, hashing included) gave, in ns per transfer: a hold 534-814 against 1,703-1,826, a credit 403-564 against 1,309-1,686, and a release 229-377 against 691-1,307. The new index without the loops was not compared with the old one.
 
 ## Holds
 

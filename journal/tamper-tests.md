@@ -66,8 +66,11 @@ last case the majority certifies the rewrite, and the one honest replica is the 
   `assert_region_is_stopped` expects that instead of `held`. A second review found the old expectation
   wrong, but the replacement weaker in one respect: usually no hold enters the channel, so the
   unchanged counters show little, and nothing asserts that an earlier hold stays held. Only the `geo`
-  and `state` tests still offer a hold to a stopped channel. A hold placed behind a cut link before
-  the rewrite would restore the check.
+  and `state` tests still offer a hold to a stopped channel. The tests now place a hold behind a cut link before
+  the rewrite, and assert that it stays held after the heal. With that cut, one of them failed: remote
+  reads between the honest regions never advanced. The mirror waited for the stopped region's last
+  changes, which nobody could send. A mirror's target now leaves out a stopped region, whose accounts
+  are then unreadable.
 
 ## The audit in every benchmark
 
