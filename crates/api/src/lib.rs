@@ -5,9 +5,11 @@
 //! documents accept them, so that an old client works with a newer server.
 
 mod account;
+mod account_statement;
 mod audit;
 mod batch;
 mod checkpoint;
+mod feed;
 mod outcome;
 mod problem;
 mod scalar;
@@ -16,11 +18,15 @@ mod supply;
 mod transfer;
 
 pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, StatusChangeRequest};
+pub use account_statement::{Direction, OpenHold, StatementEncoder, StatementEntry};
+pub use account_statement::{StatementFormat, StatementLine, StatementPage};
+pub use account_statement::{StatementSummary, StatementTotals};
 pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
 pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
 pub use batch::{AccountLookup, TransferLookup};
 pub use batch::{Batch, BatchReply, BatchResult, LookupReply, ReceiptMode};
 pub use checkpoint::{ChannelReport, Checkpoint, Head, Reconciliation, Tally, Totals};
+pub use feed::{DEFAULT_PAGE_ITEMS, EntryKind, FeedEvent, FeedFormat, FeedPage, MAX_PAGE_ITEMS};
 pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
 pub use problem::{Problem, ProblemCode};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
@@ -54,11 +60,14 @@ macro_rules! display_as_json_name {
 
 display_as_json_name!(
     AccountStatus,
+    Direction,
+    EntryKind,
     LinkMode,
     OutcomeStatus,
     ProblemCode,
     Reason,
     ReplicaRole,
+    StatementFormat,
     StepKind,
     TreeName
 );
