@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Write the report to this file, as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Draw each region's backlog and local p99 over time in this file, as SVG
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
     /// Use this seed instead of the scenario's
     #[arg(long)]
     seed: Option<u64>,
@@ -45,6 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
     let report_file = arguments.report.as_ref().map(create_file).transpose()?;
+    let plot_file = arguments.plot.as_ref().map(create_file).transpose()?;
     let location = match (arguments.cluster, arguments.directory) {
         (Some(path), _) => ClusterLocation::Existing(path),
         (None, Some(directory)) => ClusterLocation::Directory(directory),
@@ -59,6 +63,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let json = serde_json::to_string_pretty(&report)?;
     if let Some(mut file) = report_file {
         writeln!(file, "{json}").context("cannot write the report")?;
+    }
+    if let Some(mut file) = plot_file {
+        let svg = zledger_bench::draw_timeline(&report);
+        file.write_all(svg.as_bytes()).context("cannot write the plot")?;
     }
     let output =
         if arguments.json { json } else { format!("\n{}", zledger_bench::format_summary(&report)) };
