@@ -8,6 +8,7 @@ mod authority;
 mod cluster_file;
 mod deployment;
 mod error;
+mod expiry;
 mod files;
 mod identity;
 mod keys;
@@ -20,6 +21,7 @@ pub use authority::CertificateAuthority;
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
+pub use expiry::read_certificate_expiry;
 pub use files::{Access, read_json, write_file, write_json};
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,

@@ -83,6 +83,9 @@ pub struct LinkStatistics {
     pub region: u8,
     /// The number of sessions since the start.
     pub session_count: u64,
+    /// Whether a connection attempt in the region's name arrived recently. Without a session, this
+    /// shows that the inbound direction works. It precedes authentication, so it is only a hint.
+    pub is_dialled: bool,
     /// The current session, if there is one.
     pub session: Option<SessionStatistics>,
 }

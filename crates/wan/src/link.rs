@@ -3,7 +3,7 @@
 //! It alone emits that region's events, which is what orders them across sessions.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,11 +27,14 @@ const INTERVALS_PER_SWEEP: u64 = 4;
 /// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ACCEPTED_ATTEMPTS: usize = 256;
+/// A remote leader without a session dials each replica five times within this period.
+const DIALLED_WINDOW: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct SharedState {
     session: Option<SessionHandle>,
     session_count: u64,
+    last_incoming_attempt: Option<Instant>,
 }
 
 /// The part of a link that other threads use.
@@ -48,7 +51,9 @@ impl LinkHandle {
     pub fn get_statistics(&self, region: u8) -> LinkStatistics {
         let state = self.0.lock();
         let session = state.session.as_ref().map(SessionHandle::get_statistics);
-        LinkStatistics { region, session_count: state.session_count, session }
+        let is_dialled =
+            state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
+        LinkStatistics { region, session_count: state.session_count, is_dialled, session }
     }
 }
 
@@ -140,6 +145,7 @@ impl Link {
     }
 
     fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
+        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
         if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
             let peer = self.peer.clone();
             let connect = async move { Connections::accept(&peer, incoming).await };
