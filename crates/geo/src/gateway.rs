@@ -128,7 +128,7 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(status)) => {
-                if let Some(advertisement) = peer.handle_status(status) {
+                if let Some(advertisement) = peer.handle_status(now, status) {
                     self.router.handle_advertisement(now, from, advertisement);
                 }
             }

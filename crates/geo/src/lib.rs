@@ -27,6 +27,7 @@ mod link;
 mod message;
 mod output;
 mod peer;
+mod restart_limiter;
 mod routing;
 mod store;
 mod stream;

@@ -16,6 +16,7 @@ use crate::heads::{HeadReceiver, HeadSender};
 use crate::link::LinkMonitor;
 use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status};
 use crate::output::Outputs;
+use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
 
 /// The interval between statuses while the report does not change.
@@ -43,11 +44,14 @@ struct Session {
     last_report: Option<(Report, u64)>,
     /// Present once the peer's first status has arrived.
     senders: Option<Senders>,
+    restarts: RestartLimiter,
 }
 
 struct Senders {
     /// The incarnation and number of the last status received.
     status_id: (u64, u64),
+    /// The epochs of its heads, holds and outcomes.
+    epochs: [Epoch; 3],
     heads: HeadSender,
     holds: StreamSender,
     outcomes: StreamSender,
@@ -86,14 +90,21 @@ impl Peer {
         self.session = None;
     }
 
-    /// Returns the status's advertisement, unless the status is outdated.
-    pub fn handle_status(&mut self, status: Status) -> Option<Advertisement> {
+    /// Returns the status's advertisement, unless the status is outdated. A restart that comes too
+    /// soon is ignored, and a later status repeats it.
+    pub fn handle_status(&mut self, now: Now, status: Status) -> Option<Advertisement> {
         let Status { incarnation, number, report } = status;
-        let senders = &mut self.session.as_mut()?.senders;
-        match senders.as_mut().filter(|senders| senders.status_id.0 == incarnation) {
-            Some(senders) if number <= senders.status_id.1 => return None,
+        let Session { senders, restarts, .. } = self.session.as_mut()?;
+        let epochs = [report.heads.epoch, report.holds.epoch, report.outcomes.epoch];
+        let current = senders.as_mut().filter(|senders| senders.status_id.0 == incarnation);
+        if current.as_ref().is_some_and(|senders| number <= senders.status_id.1) {
+            return None;
+        }
+        let is_restart = current.as_ref().is_none_or(|senders| senders.epochs != epochs);
+        match current {
+            _ if is_restart && !restarts.try_acquire(now.monotonic_ms()) => {}
             Some(senders) => {
-                senders.status_id.1 = number;
+                (senders.status_id.1, senders.epochs) = (number, epochs);
                 senders.heads.handle_cursor(&report.heads);
                 senders.holds.handle_cursor(report.holds);
                 senders.outcomes.handle_cursor(report.outcomes);
@@ -101,6 +112,7 @@ impl Peer {
             None => {
                 *senders = Some(Senders {
                     status_id: (incarnation, number),
+                    epochs,
                     heads: HeadSender::new(self.region, self.id, &report.heads),
                     holds: StreamSender::new(self.id, Stream::Holds, report.holds),
                     outcomes: StreamSender::new(self.id, Stream::Outcomes, report.outcomes),

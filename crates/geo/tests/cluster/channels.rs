@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::RngExt;
+use zledger_geo::GatewayOutput;
 use zledger_types::{Command, LinkMode, MAX_REFERENCE_BYTES, RegionId, Request};
 
 use crate::harness::{Cluster, Faults};
@@ -188,4 +189,29 @@ fn damaged_messages_cause_no_panic_and_move_no_money() {
     (0..3).for_each(|region| cluster.change_leader(region));
     cluster.network.heal_links();
     cluster.drain_and_check(40_000);
+}
+
+#[test]
+fn alternating_statuses_cause_paced_retransmissions() {
+    let mut cluster = Cluster::start();
+    cluster.network.capture = Some(Vec::new());
+    cluster.run_for(300);
+    cluster.change_leader(1);
+    cluster.run_for(1000);
+    let mut messages = cluster.network.capture.take().unwrap();
+    messages.retain(|(from, to, _)| (*from, *to) == (1, 0));
+    let count_sent_messages = |cluster: &mut Cluster| {
+        let (now, region) = (cluster.get_now(), &mut cluster.regions[0]);
+        let count_replies = |(.., payload): &(_, _, Bytes)| {
+            region.gateway.handle_message(now, RegionId(1), payload.clone());
+            let outputs = region.poll_output(now).into_iter();
+            // Heads are the only large messages of an idle region.
+            outputs.filter(|it| matches!(it, GatewayOutput::Send(.., it) if it.len() > 200)).count()
+        };
+        messages.iter().cycle().take(100 * messages.len()).map(count_replies).sum::<usize>()
+    };
+    let head_count = count_sent_messages(&mut cluster);
+    assert!((1..=8).contains(&head_count), "{head_count} heads were sent at one instant");
+    cluster.run_with_load(500);
+    cluster.drain_and_check(5000);
 }
