@@ -8,6 +8,7 @@
 //! which everything must settle. The checker sees every commit, head and reply in both.
 
 mod batch;
+mod budget;
 mod check;
 mod client;
 mod coverage;

@@ -31,6 +31,9 @@ struct Arguments {
     /// Fire the replicas' timers on time during a long outage too, which takes minutes.
     #[arg(long)]
     exact_timers: bool,
+    /// Fail a seed after this many events [default: 20 million, more with --exact-timers].
+    #[arg(long)]
+    max_events: Option<u64>,
     /// Plant a bug that the checker should find.
     #[arg(long)]
     plant: Option<PlantedBug>,
@@ -59,12 +62,13 @@ fn parse_size(text: &str) -> Result<(u8, u8), String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, threads, size, outage_hours, exact_timers, plant, verbose } =
+    let Arguments { seeds, threads, size, outage_hours, exact_timers, max_events, plant, verbose } =
         Arguments::parse();
     let options = Options {
         size,
         outage_hours,
         has_exact_timers: exact_timers,
+        max_event_count: max_events,
         planted_bug: plant,
         is_verbose: verbose,
     };

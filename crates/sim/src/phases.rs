@@ -65,12 +65,7 @@ impl World {
             world.is_true_on(&addresses, |status| status.waiting_for.is_none())
         })?;
         for &Address { region, replica } in &addresses {
-            let mut transfer = self.draw_transfer(region);
-            // The outbox of a dead link may be full.
-            if !self.is_link_up(region, transfer.credit_account.region()) {
-                transfer.credit_account = self.draw_account(region);
-            }
-            let requests = vec![Request::Transfer(transfer)];
+            let requests = vec![Request::Transfer(self.draw_transfer(region))];
             let operation = Operation::Submit(requests, ReceiptMode::Individual);
             self.require_operation(region, Some(replica), operation);
         }

@@ -45,6 +45,8 @@ pub struct Options {
     /// Fires the replicas' timers on time during a long outage too. It is off by default because it
     /// multiplies a seed's cost (`journal/simulator.md`). Use it after changing a periodic task.
     pub has_exact_timers: bool,
+    /// The number of events after which the run fails.
+    pub max_event_count: Option<u64>,
     /// A bug that the checker is expected to find.
     pub planted_bug: Option<PlantedBug>,
     /// Prints the faults and the replicas' logs.
@@ -129,14 +131,17 @@ impl Scenario {
     /// A driver may run a timer late, and the actors skip the ticks that they miss. So a long
     /// outage costs a fixed number of steps, although both clocks advance by its whole length.
     pub fn add_timer_slack(&self, random: &mut Random, time_us: u64) -> u64 {
-        // Links become autonomous, and later recover, with exact timers.
-        let interior_us =
-            self.outage_us.as_ref().map(|it| it.start + 5 * SECOND_US..it.end - SECOND_US);
-        match interior_us.filter(|interior_us| interior_us.contains(&time_us)) {
-            Some(Range { end, .. }) => end
-                .min(time_us + random.draw_uniform(self.timer_slack_us / 2..=self.timer_slack_us)),
-            None => time_us,
+        let range_us = self.get_slack_range();
+        if !range_us.contains(&time_us) {
+            return time_us;
         }
+        let slack_us = random.draw_uniform(self.timer_slack_us / 2..=self.timer_slack_us);
+        range_us.end.min(time_us + slack_us)
+    }
+
+    /// Returns when timers are late. Links become autonomous, and later recover, with exact timers.
+    pub fn get_slack_range(&self) -> Range<u64> {
+        self.outage_us.as_ref().map_or(0..0, |it| it.start + 5 * SECOND_US..it.end - SECOND_US)
     }
 }
 

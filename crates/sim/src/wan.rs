@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zledger_replica::{WanCommand, WanInput};
 use zledger_types::{MAX_REGION_COUNT, RegionId};
 
+use crate::budget::WindowCounter;
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::random::Random;
@@ -21,6 +22,8 @@ use crate::world::{Event, World};
 const TICK_US: u64 = 100 * MILLISECOND_US;
 const SILENCE_TIMEOUT_US: u64 = 3 * SECOND_US;
 const LANE_COUNT: usize = 3;
+/// See [`World::add_message_slack`].
+const MAX_PROMPT_MESSAGES_PER_PERIOD: u64 = 500;
 
 /// Ends `2n` and `2n + 1` form session `n`.
 type EndId = u64;
@@ -60,6 +63,8 @@ pub(crate) struct Wan {
     endpoints: Vec<(Address, u64)>,
     ends: BTreeMap<EndId, End>,
     next_end: EndId,
+    /// The messages in the current timer period of a long outage.
+    outage_messages: WindowCounter,
 }
 
 impl Wan {
@@ -69,7 +74,8 @@ impl Wan {
         for path in paths.iter_mut().take(scenario.region_count.into()).flatten() {
             path.delay_us = random.draw_uniform(max_delay_us * 3 / 5..=max_delay_us);
         }
-        Self { paths, endpoints: Vec::new(), ends: BTreeMap::new(), next_end: 0 }
+        let (endpoints, ends, outage_messages) = Default::default();
+        Self { paths, endpoints, ends, next_end: 0, outage_messages }
     }
 
     pub fn get_path(&mut self, from: RegionId, to: RegionId) -> &mut Path {
@@ -108,6 +114,7 @@ impl World {
                 while self.draw_wan_loss() {
                     arrival_us += 2 * self.draw_wan_delay(address.region, region);
                 }
+                let arrival_us = self.add_message_slack(arrival_us);
                 if let Some(end) = self.wan.ends.get_mut(&id) {
                     end.lanes[lane as usize].push_back((arrival_us, payload));
                     self.schedule_event(arrival_us, Event::Wan(WanEvent::Arrival(id)));
@@ -236,6 +243,26 @@ impl World {
     fn is_running(&self, address: Address) -> bool {
         let process = self.machines[address].process.as_ref();
         process.is_some_and(|process| process.paused_until_us <= self.now_us)
+    }
+
+    /// During a long outage, delays the messages beyond each period's quota to the period's end.
+    ///
+    /// A message wakes its recipient, which then runs its overdue timers and sends to every peer.
+    /// Among enough connected regions that sustains itself, and would simulate every tick. So
+    /// would messages that are late by random amounts, since each would be a wake-up of its own.
+    fn add_message_slack(&mut self, arrival_us: u64) -> u64 {
+        let period_us = self.scenario.timer_slack_us;
+        let is_late = !self.scenario.has_exact_timers
+            && self.scenario.get_slack_range().contains(&self.now_us)
+            && self.wan.outage_messages.increment(self.now_us, period_us)
+                > MAX_PROMPT_MESSAGES_PER_PERIOD;
+        match is_late {
+            true => arrival_us
+                .next_multiple_of(period_us)
+                .min(self.scenario.get_slack_range().end)
+                .max(arrival_us),
+            false => arrival_us,
+        }
     }
 
     fn draw_wan_loss(&mut self) -> bool {

@@ -2,7 +2,7 @@
 
 use zledger_types::{
     AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_PARCEL_SIZE, ReceiptMode,
-    RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
+    RegionId, Request, ServiceError, StatusChange, SupplyChange, Transfer, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -111,6 +111,8 @@ impl World {
         self.record_trace(std::mem::discriminant(reply));
         match reply {
             Reply::Remote(remote) => self.workload.remote_checkpoint = remote.checkpoint,
+            Reply::Error(ServiceError::Overloaded(_))
+                if job.is_required && self.is_outbox_stuck(&job.operation) => {}
             Reply::Error(error) => {
                 tracing::debug!(job.is_required, %error, "an operation failed");
                 self.retry_job(job);
@@ -124,6 +126,17 @@ impl World {
         }
         self.workload.required_count -= usize::from(job.is_required);
         Ok(())
+    }
+
+    /// Returns whether `operation` is a transfer over a dead link whose outbox, according to the
+    /// model, has no room for it. Its refusal is then final.
+    fn is_outbox_stuck(&self, operation: &Operation) -> bool {
+        let Operation::Submit(requests, _) = operation else { return false };
+        let [Request::Transfer(transfer)] = &requests[..] else { return false };
+        let link = (transfer.debit_account.region(), transfer.credit_account.region());
+        let open_count = self.checker.count_open_holds(|from, to| (from, to) == link) as u64;
+        !self.is_link_up(link.0, link.1)
+            && open_count >= self.scenario.settings.link.max_buffered_count
     }
 
     pub fn retry_job(&mut self, job: Job) {

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use zledger_replica::{
-    Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, WanInput,
+    Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, WanCommand, WanInput,
 };
 use zledger_types::{
     Command, Control, Genesis, LinkMode, PublicKey, Region, RegionId, Signer, SigningKey,
 };
 
+use crate::budget::Budget;
 use crate::check::{Checker, Verdict, fail};
 use crate::client::Job;
 use crate::coverage::{Counter, Coverage};
@@ -59,6 +60,7 @@ pub(crate) struct World {
     pub checker: Checker,
     pub coverage: Coverage,
     pub planted: Planted,
+    budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
 }
@@ -78,6 +80,7 @@ impl World {
             workload: Workload::default(),
             checker: Checker::new(genesis.clone(), coverage.clone()),
             planted: Planted::new(options.planted_bug),
+            budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
             random,
@@ -109,6 +112,7 @@ impl World {
     pub fn run_until(&mut self, end_us: u64) -> Verdict {
         while let Some((time_us, event)) = self.events.pop_before(end_us) {
             self.now_us = time_us;
+            self.budget.charge_event()?;
             self.handle_event(event)?;
         }
         self.now_us = end_us;
@@ -296,6 +300,9 @@ impl World {
         match effect {
             Effect::Executor(ExecutorInput::Execute { entries, .. }) => {
                 entries.iter().try_for_each(|entry| checker.check_entry(region, entry))?;
+            }
+            Effect::Wan(WanCommand::Send(to, ..)) => {
+                self.budget.charge_message(self.now_us, region, *to)?;
             }
             Effect::Gateway(GatewayInput::Head(head, ..)) => checker.check_head(head)?,
             Effect::Mirror(MirrorInput::Seal(changes, _)) => {

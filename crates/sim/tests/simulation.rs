@@ -53,6 +53,20 @@ fn reference_cluster_recovers_from_outages_of_4_and_24_hours() {
     }
 }
 
+/// Seven connected regions keep waking each other, which must not make their timers exact.
+#[test]
+fn long_outage_of_one_region_in_eight_terminates() {
+    let options = Options { size: Some((8, 1)), outage_hours: Some(24), ..Options::default() };
+    let report = run_simulation(507_414, &options);
+    assert_eq!(report.violation, None);
+}
+
+#[test]
+fn run_fails_at_its_event_limit() {
+    let report = run_simulation(0, &Options { max_event_count: Some(1000), ..Options::default() });
+    assert_eq!(report.violation.unwrap().to_string(), "Termination: the run exceeds 1000 events");
+}
+
 /// A replica that stops or panics does not count: the checker's own comparison must fail.
 fn assert_caught(bug: PlantedBug, expected: Property) {
     let options = Options {

@@ -45,6 +45,8 @@ pub enum Property {
     Liveness,
     /// No replica panics, fails without an injected error, or distrusts an honest peer.
     Stability,
+    /// A run has a bounded number of events, and each link a bounded message rate.
+    Termination,
 }
 
 /// The first observation that contradicts a [`Property`].
