@@ -4,15 +4,15 @@ use std::io;
 
 use crate::{HardState, Marker};
 
-/// The largest supported group.
+/// The largest number of voters.
 pub const MAX_MEMBER_COUNT: u8 = 9;
 
 /// The parameters of one member.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Index of this member, in `0..member_count`.
+    /// Index of this member. From `member_count` on, it waits for a configuration that names it.
     pub member: u8,
-    /// Size of the group, in `1..=MAX_MEMBER_COUNT`.
+    /// Size of the group at its creation, in `1..=MAX_MEMBER_COUNT`.
     pub member_count: u8,
     /// Ticks between two heartbeats of the leader.
     pub heartbeat_ticks: u32,
@@ -97,11 +97,9 @@ impl From<Error> for io::Error {
 
 impl Config {
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let Self { member, member_count, heartbeat_ticks, election_ticks, .. } = *self;
+        let Self { member_count, heartbeat_ticks, election_ticks, .. } = *self;
         let problem = if !(1..=MAX_MEMBER_COUNT).contains(&member_count) {
             format!("member_count {member_count} is outside 1..={MAX_MEMBER_COUNT}")
-        } else if member >= member_count {
-            format!("member {member} is not below member_count {member_count}")
         } else if heartbeat_ticks == 0 || heartbeat_ticks >= election_ticks {
             format!(
                 "heartbeat_ticks {heartbeat_ticks} must be above 0 and below election_ticks \
@@ -114,24 +112,15 @@ impl Config {
         };
         Err(Error::InvalidConfig(problem))
     }
-
-    /// Returns the indexes of the other members.
-    pub(crate) fn list_peers(&self) -> impl Iterator<Item = u8> + use<> {
-        let member = self.member;
-        (0..self.member_count).filter(move |peer| *peer != member)
-    }
 }
 
 impl Recovered {
-    pub(crate) fn validate(&self, member_count: u8) -> Result<(), Error> {
-        let Self { hard_state: HardState { vote, commit_index, .. }, last_index, applied_index } =
-            *self;
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let Self { hard_state: HardState { commit_index, .. }, last_index, applied_index } = *self;
         let problem = if applied_index > last_index {
             format!("applied_index {applied_index} exceeds last_index {last_index}")
         } else if commit_index > last_index {
             format!("commit_index {commit_index} exceeds last_index {last_index}")
-        } else if let Some(vote) = vote.filter(|vote| *vote >= member_count) {
-            format!("vote {vote} is not below member_count {member_count}")
         } else {
             return Ok(());
         };

@@ -6,6 +6,7 @@
 mod election;
 mod follower;
 mod leader;
+mod membership;
 mod persistence;
 mod presence;
 mod read;
@@ -22,13 +23,14 @@ use self::leader::Leadership;
 use self::presence::Presence;
 use self::read::Reader;
 use self::translation::{convert_from_id, convert_to_id};
+use crate::configuration::{ConfigurationLog, Electorate};
 use crate::message::{Body, Position};
 use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
 use crate::store::Store;
 use crate::writes::Writes;
 use crate::{
-    Config, Entry, Error, LogSource, Message, Output, QuorumRule, Recovered, Status, Trust,
+    Config, Entry, Error, LogSource, MemberMask, Message, Output, Recovered, Status, Trust,
 };
 
 /// At 10 ms per tick, followers catch up at 100 MB/s.
@@ -37,7 +39,9 @@ const DEFAULT_CATCH_UP_BYTES_PER_TICK: u64 = 1 << 20;
 /// One member of a Raft group. The crate documentation describes how to drive it.
 pub struct Consensus<L: LogSource> {
     config: Config,
-    rule: QuorumRule,
+    configurations: ConfigurationLog,
+    /// Follows from `configurations` and the commit index.
+    electorate: Electorate,
     raft: Raft<Store<L>>,
     rejoin: Rejoin,
     writes: Writes,
@@ -48,8 +52,8 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     presence: Presence,
-    /// One bit for each member that announced term 0 to this incarnation.
-    unused_members: u16,
+    /// The initial members that have not announced term 0 to this incarnation.
+    unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored marker covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
@@ -71,10 +75,12 @@ impl<L: LogSource> Consensus<L> {
     /// Starts a member from its durable state.
     pub fn new(config: Config, recovered: Recovered, log: L) -> Result<Self, Error> {
         config.validate()?;
-        recovered.validate(config.member_count)?;
-        let tolerated_rollbacks = config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks);
+        recovered.validate()?;
+        let configurations = ConfigurationLog::load(config.member_count, &recovered, &log)?;
+        let commit_index = recovered.hard_state.commit_index.max(recovered.applied_index);
         let mut consensus = Self {
-            rule: QuorumRule::new(config.member_count, tolerated_rollbacks),
+            electorate: configurations.get_electorate(commit_index),
+            configurations,
             rejoin: Rejoin::new(&config, &recovered, &log)?,
             raft: create_raft(&config, &recovered, log)?,
             writes: Writes::new(recovered.hard_state),
@@ -84,15 +90,16 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             presence: Presence::default(),
-            unused_members: 0,
+            unannounced_members: (0..config.member_count).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
             catch_up_bytes_per_tick: DEFAULT_CATCH_UP_BYTES_PER_TICK,
             config,
         };
+        consensus.apply_electorate();
         consensus.handle_announcement(consensus.config.member, consensus.raft.term);
-        if consensus.config.member_count == 1 {
+        if consensus.is_only_voter() {
             consensus.start_campaign();
         }
         Ok(consensus)
@@ -111,9 +118,13 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Processes a message from member `from`. A malformed message is ignored.
+    ///
+    /// The sender may be in a configuration that this member has yet to receive.
     pub fn handle_message(&mut self, from: u8, message: Message) {
-        let is_peer = from < self.config.member_count && from != self.config.member;
-        if !is_peer || !message.is_well_formed() || self.election.is_draining(from) {
+        if from == self.config.member
+            || !message.is_well_formed()
+            || self.election.is_draining(from)
+        {
             return;
         }
         let Message { term, incarnation, trust, body } = message;
@@ -132,7 +143,12 @@ impl<L: LogSource> Consensus<L> {
                 self.handle_heartbeat(sender, commit_index, round);
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
-            Body::VoteRequest { kind, last } => self.handle_vote_request(sender, kind, last),
+            Body::VoteRequest { kind, last, counts_behind } => {
+                if counts_behind || self.rejoin.get_trust() != Trust::Behind {
+                    self.handle_vote_request(sender, kind, last);
+                }
+                self.report_configuration(from);
+            }
             Body::VoteReply { is_pre_vote, is_granted, candidate_incarnation } => {
                 if candidate_incarnation == self.rejoin.get_incarnation() {
                     self.handle_vote_reply(sender, is_pre_vote, is_granted);
@@ -144,6 +160,7 @@ impl<L: LogSource> Consensus<L> {
                 self.handle_read_reply(reader_incarnation, read_id, index);
             }
             Body::Announcement => self.handle_announcement(from, term),
+            Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
         }
     }
 
@@ -186,6 +203,7 @@ impl<L: LogSource> Consensus<L> {
         self.replicate_entries();
         let read = self.poll_reads();
         self.announce_commit_index();
+        self.resign_if_removed();
         let messages = self.take_messages();
         let marker = self.update_marker();
         self.raft.store().check_health()?;

@@ -1,6 +1,6 @@
 //! Sans-IO Raft driver with linearizable reads and safe rejoin.
 //!
-//! [`Consensus`] is one member of a fixed group of 1 to 9. It reads no clock and performs no
+//! [`Consensus`] is one member of a group of 1 to 9 voters. It reads no clock and performs no
 //! write or send, and its output is a function of its inputs and [`Config::seed`]. After each
 //! batch of inputs, the caller:
 //!
@@ -15,9 +15,11 @@
 //! that no member ever loses durable state. [`Trust`] describes the rule that replaces this
 //! assumption.
 //!
-//! Membership changes and snapshot transfer are omitted: the log is never compacted.
+//! The members change through [`Consensus::propose_configuration`]. Snapshot transfer is omitted:
+//! the log is never compacted, so a new member copies all of it.
 
 mod config;
+mod configuration;
 mod driver;
 mod log;
 mod message;
@@ -29,6 +31,7 @@ mod store;
 mod writes;
 
 pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinConfig};
+pub use configuration::{Configuration, MemberMask};
 pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};
 pub use message::{Message, Urgency};

@@ -27,6 +27,8 @@ pub struct HardState {
     pub vote: Option<u8>,
     /// A lower bound of the commit index. It never exceeds the last index stored with it.
     pub commit_index: u64,
+    /// The last configuration entry up to `commit_index`, or 0. It spares a start the search.
+    pub configuration_index: u64,
 }
 
 /// Read access to the entries that were reported durable. The log is never compacted.

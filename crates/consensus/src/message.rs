@@ -50,6 +50,9 @@ pub(crate) enum Body {
     VoteRequest {
         kind: VoteKind,
         last: Position,
+        /// Whether the candidate can use the vote of a member that is behind. Such a member cannot
+        /// tell, because its own configuration may be outdated.
+        counts_behind: bool,
     },
     VoteReply {
         is_pre_vote: bool,
@@ -68,6 +71,8 @@ pub(crate) enum Body {
     },
     /// Reports the trust of a member that knows no leader, for the status of the others.
     Announcement,
+    /// The configuration entry at this position is committed.
+    CommittedConfiguration(Position),
 }
 
 /// Identifies an entry. The default is the position before the first entry.

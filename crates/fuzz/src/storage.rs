@@ -31,7 +31,7 @@ fn get_log_options() -> LogOptions {
 
 fn append_entry(writer: &mut LogWriter, index: u64, term: u64) -> io::Result<()> {
     let entry = Entry { index, term, payload: vec![1; 100].into(), ..Entry::default() };
-    writer.append(&HardState { term, vote: Some(1), commit_index: 0 }, &[entry])?;
+    writer.append(&HardState { term, vote: Some(1), ..HardState::default() }, &[entry])?;
     writer.sync()
 }
 

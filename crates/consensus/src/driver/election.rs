@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
-use crate::{Config, LogSource, MAX_MEMBER_COUNT};
+use crate::{Config, LogSource, Trust};
 
 /// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
 /// is the least that leaves a whole tick between them.
@@ -23,8 +23,8 @@ pub(super) struct Election {
     failover: Option<Failover>,
     /// The role and term of the campaign that `grants` belongs to.
     campaign: (StateRole, u64),
-    /// Grants that raft-rs has not seen, indexed by member. It would win on any majority.
-    grants: [Option<Sender>; MAX_MEMBER_COUNT as usize],
+    /// Grants that raft-rs has not seen. It would win on any majority.
+    grants: Vec<Sender>,
 }
 
 /// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
@@ -111,7 +111,7 @@ impl<L: LogSource> Consensus<L> {
         if !self.is_voter() {
             return;
         }
-        if self.config.member_count == 1 {
+        if self.is_only_voter() {
             self.run_raft(|raft| raft.become_candidate());
         } else {
             self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
@@ -121,7 +121,7 @@ impl<L: LogSource> Consensus<L> {
     /// Completes the election in a group of one. raft-rs would lead before its term is durable, and
     /// so lead the same term again after a crash.
     pub(super) fn finish_unopposed_election(&mut self) {
-        let is_unopposed = self.config.member_count == 1 && self.raft.state == StateRole::Candidate;
+        let is_unopposed = self.raft.state == StateRole::Candidate && self.is_only_voter();
         if is_unopposed && self.is_term_durable() {
             self.run_raft(|raft| raft.become_leader());
         }
@@ -129,9 +129,10 @@ impl<L: LogSource> Consensus<L> {
 
     /// Gives up the lease of `leader`, and schedules this member's turn to campaign.
     pub(super) fn start_failover(&mut self, leader: u8) {
-        let Config { member, member_count, heartbeat_ticks, election_ticks, .. } = self.config;
-        let rank = (member + member_count - leader - 1) % member_count;
-        let offset_ticks = u32::from(rank) * FAILOVER_SPACING_TICKS;
+        let Config { member, heartbeat_ticks, election_ticks, .. } = self.config;
+        let voters = self.electorate.get_voters().without(leader).iter();
+        let rank = voters.filter(|voter| voter.wrapping_sub(leader) < member.wrapping_sub(leader));
+        let offset_ticks = rank.count() as u32 * FAILOVER_SPACING_TICKS;
         self.raft.leader_id = raft::INVALID_ID;
         self.election.failover = Some(Failover {
             leader,
@@ -146,7 +147,7 @@ impl<L: LogSource> Consensus<L> {
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
-        if !self.is_voter() || (has_voted && kind != VoteKind::PreVote) {
+        if has_voted && kind != VoteKind::PreVote {
             return;
         }
         let mut message = sender.create_message(match kind {
@@ -179,29 +180,36 @@ impl<L: LogSource> Consensus<L> {
         let is_solicited =
             is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
         if is_solicited && (self.raft.state, sender.term) == (role, term) {
-            for voter in self.record_grant(sender).into_iter().flatten() {
+            for voter in self.record_grant(sender) {
                 self.step(voter.create_message(msg_type));
             }
         }
     }
 
     pub(super) fn handle_timeout_now(&mut self, sender: Sender) {
-        if self.is_voter() {
+        if self.is_only_voter() && self.leadership.is_none() {
+            self.start_campaign();
+        } else if self.is_voter() {
             self.step(sender.create_message(MessageType::MsgTimeoutNow));
         }
     }
 
     /// Records a grant for the current campaign. Returns all grants once they form a quorum.
-    fn record_grant(&mut self, voter: Sender) -> [Option<Sender>; MAX_MEMBER_COUNT as usize] {
+    fn record_grant(&mut self, voter: Sender) -> Vec<Sender> {
         let election = &mut self.election;
         let campaign = (self.raft.state, self.raft.term);
         if std::mem::replace(&mut election.campaign, campaign) != campaign {
             election.grants = Default::default();
         }
-        election.grants[usize::from(voter.member)] = Some(voter);
-        let voters = election.grants.iter().flatten().map(|voter| voter.trust);
-        if self.rule.is_quorum(voters.chain([self.rejoin.get_trust()]).collect()) {
-            std::mem::take(&mut election.grants)
+        election.grants.retain(|grant| grant.member != voter.member);
+        election.grants.push(voter);
+        let get_trust = |member| {
+            let grant = self.election.grants.iter().find(|grant| grant.member == member);
+            let own_trust = (member == self.config.member).then(|| self.rejoin.get_trust());
+            own_trust.or(grant.map(|grant| grant.trust))
+        };
+        if self.count_missing(get_trust) == 0 {
+            std::mem::take(&mut self.election.grants)
         } else {
             Default::default()
         }
@@ -212,6 +220,12 @@ impl<L: LogSource> Consensus<L> {
     }
 
     fn is_voter(&self) -> bool {
-        self.rule.is_voter(self.rejoin.get_trust())
+        self.electorate.get_voters().contains(self.config.member)
+            && self.is_counted(self.rejoin.get_trust())
+    }
+
+    /// Returns whether the vote of a member with `trust` can complete a quorum.
+    pub(super) fn is_counted(&self, trust: Trust) -> bool {
+        self.electorate.list_groups().any(|voters| self.get_rule(voters).is_voter(trust))
     }
 }

@@ -7,6 +7,7 @@
 use raft::eraftpb::MessageType;
 
 use super::{Consensus, Sender};
+use crate::configuration::ConfigurationLog;
 use crate::message::{Body, Position};
 use crate::store::convert_to_raft;
 use crate::{Entry, LogSource};
@@ -35,11 +36,13 @@ impl<L: LogSource> Consensus<L> {
     ) {
         // The leader retransmits what a follower with a stalled disk drops.
         if !self.is_write_backlogged() {
+            let configurations = ConfigurationLog::find_entries(&entries);
             let mut message = sender.create_message(MessageType::MsgAppend);
             message.index = previous.index;
             message.log_term = previous.term;
             message.entries = entries.into_iter().map(convert_to_raft).collect();
             self.step(message);
+            self.track_configurations(configurations);
         }
         self.handle_commit(sender, commit_index);
     }
@@ -57,6 +60,7 @@ impl<L: LogSource> Consensus<L> {
             let (state, log) = (&mut self.following, &mut self.raft.raft_log);
             state.leader_commit_index = state.leader_commit_index.max(commit_index);
             log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
+            self.update_electorate();
         }
     }
 

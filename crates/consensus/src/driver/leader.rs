@@ -11,14 +11,17 @@ use super::translation::convert_to_id;
 use super::{Consensus, Sender};
 use crate::message::{Body, Position};
 use crate::rejoin::encode_rejoin_context;
-use crate::{LogSource, MAX_MEMBER_COUNT, Trust};
+use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, Trust};
+
+/// A member that lacks more committed entries than this is not [current](Consensus::list_current).
+const MAX_CURRENT_LAG: u64 = 1000;
 
 /// The state of a leader. It lasts for one term.
 pub(super) struct Leadership {
     pub term_start_index: u64,
     pub reads: ReadRounds,
     /// Indexed by member, this one included.
-    members: [MemberState; MAX_MEMBER_COUNT as usize],
+    members: Box<[MemberState; 256]>,
 }
 
 /// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
@@ -35,18 +38,21 @@ pub(super) struct MemberState {
 }
 
 impl<L: LogSource> Consensus<L> {
-    /// Steps down in favor of the proven follower with the longest log, which campaigns at once.
-    /// Does nothing unless this member is the leader and has sent all entries to such a follower.
+    /// Steps down in favor of the proven voter with the longest log, which campaigns at once.
+    /// Does nothing unless this member is the leader and has sent all entries to such a voter.
     pub fn transfer_leadership(&mut self) {
+        self.transfer_leadership_to(self.electorate.latest.voters);
+    }
+
+    /// Like [`Self::transfer_leadership`], but considers only `candidates`.
+    pub fn transfer_leadership_to(&mut self, candidates: MemberMask) {
         self.replicate_entries();
-        let Some(leadership) = &self.leadership else { return };
-        let last_index = self.raft.raft_log.last_index();
-        let eligible = self.config.list_peers().filter(|&peer| {
-            let progress = self.get_progress(peer);
-            matches!(leadership.members[usize::from(peer)].identity, Some((_, Trust::Proven)))
-                && progress.state == ProgressState::Replicate
-                && progress.next_idx > last_index
-                && self.is_heard_within(peer, 2 * u64::from(self.config.heartbeat_ticks))
+        let (last_index, voters) = (self.raft.raft_log.last_index(), self.electorate.latest.voters);
+        let eligible = self.list_peers().filter(|&peer| {
+            candidates.contains(peer)
+                && voters.contains(peer)
+                && self.is_replicating(peer)
+                && self.get_progress(peer).next_idx > last_index
         });
         if let Some(successor) = eligible.max_by_key(|&peer| self.get_progress(peer).matched) {
             self.send(successor, Body::TimeoutNow);
@@ -54,28 +60,55 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Returns the followers without which the leader still has a majority of proven members with
-    /// the longest durable logs. An unproven follower is never listed.
+    /// On the leader, returns itself and the members that are proven, reply, and hold nearly all
+    /// committed entries.
+    pub fn list_current(&self) -> MemberMask {
+        let min_index = self.raft.raft_log.committed.saturating_sub(MAX_CURRENT_LAG);
+        let peers = (self.list_peers()).filter(|&peer| {
+            self.is_replicating(peer) && self.get_progress(peer).matched >= min_index
+        });
+        peers.chain(self.leadership.as_ref().map(|_| self.config.member)).collect()
+    }
+
+    /// Returns the followers without which the leader still has a majority of proven voters with
+    /// the longest durable logs. An unproven follower is never listed, and during a change of the
+    /// configuration, none is.
     pub fn list_spare_followers(&self) -> Vec<u8> {
-        let Some(leadership) = &self.leadership else { return Vec::new() };
-        let is_proven = |peer: &u8| {
-            matches!(leadership.members[usize::from(*peer)].identity, Some((_, Trust::Proven)))
-        };
-        let mut followers: Vec<_> = self.config.list_peers().filter(is_proven).collect();
+        if self.electorate.outgoing_voters.is_some() {
+            return Vec::new();
+        }
+        let voters = self.electorate.latest.voters;
+        let (mut followers, learners): (Vec<_>, Vec<_>) = self
+            .list_peers()
+            .filter(|&peer| self.is_proven(peer))
+            .partition(|&it| voters.contains(it));
         followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
         let log = &self.raft.raft_log;
         let is_own_disk_behind = log.persisted < log.committed;
-        let needed_count = self.config.member_count / 2 + u8::from(is_own_disk_behind);
-        followers.into_iter().skip(needed_count.into()).collect()
+        let needed_count = voters.count_members() / 2 + u8::from(is_own_disk_behind);
+        followers.into_iter().skip(needed_count.into()).chain(learners).collect()
+    }
+
+    /// Returns whether this member is the leader, and `peer` has replied as proven.
+    fn is_proven(&self, peer: u8) -> bool {
+        let identity =
+            self.leadership.as_ref().and_then(|it| it.members[usize::from(peer)].identity);
+        matches!(identity, Some((_, Trust::Proven)))
+    }
+
+    fn is_replicating(&self, peer: u8) -> bool {
+        self.is_proven(peer)
+            && self.get_progress(peer).state == ProgressState::Replicate
+            && self.is_heard_within(peer, 2 * u64::from(self.config.heartbeat_ticks))
     }
 
     pub(super) fn start_leadership(&mut self) {
-        // There are no membership changes. While raft-rs suspects one, it broadcasts every commit.
+        // raft-rs sees no configuration entries. While it suspects one, it broadcasts every commit.
         self.raft.pending_conf_index = 0;
         self.leadership = Some(Leadership {
             term_start_index: self.raft.raft_log.last_index(),
             reads: ReadRounds::default(),
-            members: Default::default(),
+            members: Box::new([MemberState::default(); 256]),
         });
         self.election.cancel_failover();
     }
@@ -136,7 +169,7 @@ impl<L: LogSource> Consensus<L> {
 
     /// Stops streaming entries to `member` until it replies again.
     pub(super) fn pause_replication(&mut self, member: u8) {
-        if self.config.list_peers().any(|peer| peer == member) {
+        if self.is_peer(member) {
             let progress = self.get_progress_mut(member);
             if progress.state == ProgressState::Replicate {
                 progress.become_probe();
@@ -146,11 +179,13 @@ impl<L: LogSource> Consensus<L> {
 
     /// Appends one rejoin entry for the unproven incarnations that have none in this term.
     pub(super) fn admit_unproven_members(&mut self) {
+        let members = self.electorate.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
             Some((self.rejoin.get_incarnation(), self.rejoin.get_trust()));
         let mut unproven = Vec::new();
-        for (state, member) in leadership.members.iter_mut().zip(0..) {
+        for member in members.iter() {
+            let state = &mut leadership.members[usize::from(member)];
             if let Some((incarnation, Trust::Behind | Trust::Unverified)) = state.identity
                 && !std::mem::replace(&mut state.has_rejoin_entry, true)
             {
@@ -173,6 +208,7 @@ impl<L: LogSource> Consensus<L> {
         // Only an entry of the current term commits by counting (section 5.4.2 of the Raft paper).
         if index >= leadership.term_start_index {
             self.raft.raft_log.commit_to(index);
+            self.update_electorate();
         }
     }
 
@@ -182,9 +218,9 @@ impl<L: LogSource> Consensus<L> {
         if self.leadership.is_none() {
             return;
         }
-        let peer_count = usize::from(self.config.member_count - 1);
+        let peer_count = self.list_peers().count();
         let first = (self.tick_count % peer_count.max(1) as u64) as usize;
-        let peers = self.config.list_peers().chain(self.config.list_peers());
+        let peers = self.list_peers().cycle();
         for peer in peers.skip(first).take(peer_count) {
             while self.can_send_entries(peer) {
                 self.run_raft(|raft| raft.send_append(convert_to_id(peer)));
@@ -196,7 +232,7 @@ impl<L: LogSource> Consensus<L> {
     /// and the follower was sent an entry that it does not know to be committed.
     pub(super) fn announce_commit_index(&mut self) {
         let (term, commit_index) = (self.raft.term, self.raft.raft_log.committed);
-        for peer in self.config.list_peers() {
+        for peer in self.list_peers() {
             let sent_index = self.get_progress(peer).next_idx - 1;
             let Some(leadership) = &mut self.leadership else { return };
             let announced = &mut leadership.members[usize::from(peer)].announced_commit_index;
@@ -216,15 +252,19 @@ impl<L: LogSource> Consensus<L> {
         get_peer_value: impl Fn(&MemberState, &Progress) -> u64,
     ) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
-        let mut values = [(0, Trust::Behind); MAX_MEMBER_COUNT as usize];
-        values[usize::from(self.config.member)] = (own_value, self.rejoin.get_trust());
-        for peer in self.config.list_peers() {
-            let state = &leadership.members[usize::from(peer)];
-            if let Some((_, trust)) = state.identity {
-                values[usize::from(peer)] = (get_peer_value(state, self.get_progress(peer)), trust);
+        let find_in_group = |voters: MemberMask| {
+            let mut values = [(0, Trust::Behind); MAX_MEMBER_COUNT as usize];
+            for (value, voter) in values.iter_mut().zip(voters.iter()) {
+                let state = &leadership.members[usize::from(voter)];
+                if voter == self.config.member {
+                    *value = (own_value, self.rejoin.get_trust());
+                } else if let Some((_, trust)) = state.identity {
+                    *value = (get_peer_value(state, self.get_progress(voter)), trust);
+                }
             }
-        }
-        self.rule.find_quorum_value(&values[..usize::from(self.config.member_count)])
+            self.get_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
+        };
+        self.electorate.list_groups().map(find_in_group).min().unwrap_or(0)
     }
 
     /// Records the identity in a reply to this leader, and returns the sender's state.
@@ -232,7 +272,8 @@ impl<L: LogSource> Consensus<L> {
     /// Another incarnation may have a shorter log, so its progress starts over. Incarnations have
     /// no order: a delayed reply of an earlier one causes one more reset, which costs only time.
     fn register_reply(&mut self, sender: Sender) -> Option<&mut MemberState> {
-        let leadership = self.leadership.as_mut().filter(|_| sender.term == self.raft.term)?;
+        let is_expected = sender.term == self.raft.term && self.is_peer(sender.member);
+        let leadership = self.leadership.as_mut().filter(|_| is_expected)?;
         let state = &mut leadership.members[usize::from(sender.member)];
         let (incarnation, trust) = state.identity.unwrap_or((sender.incarnation, sender.trust));
         if incarnation == sender.incarnation {

@@ -21,8 +21,8 @@ impl<L: LogSource> Consensus<L> {
         self.finish_unopposed_election();
     }
 
-    /// Returns a batch if there are new entries, a new term or vote, or a completed rejoin. A new
-    /// commit index alone is not worth a sync.
+    /// Returns a batch if there are new entries, a new term or vote, a completed rejoin or a newly
+    /// committed configuration. A new commit index alone is not worth a sync.
     pub(super) fn issue_write(&mut self) -> Option<WriteBatch> {
         let entries = self.take_unstable_entries();
         self.rejoin.scan_entries(&entries);
@@ -31,13 +31,16 @@ impl<L: LogSource> Consensus<L> {
         let commit_index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         let is_admitted = self.rejoin.is_admitted_by(commit_index);
         let is_frozen = self.rejoin.get_trust() == Trust::Behind && !is_admitted;
+        let commit_index = if is_frozen { previous.commit_index } else { commit_index };
         let hard_state = HardState {
             term: self.raft.term,
             vote: convert_from_id(self.raft.vote),
-            commit_index: if is_frozen { previous.commit_index } else { commit_index },
+            commit_index,
+            configuration_index: self.configurations.find_position(commit_index).index,
         };
         let is_required = !entries.is_empty()
             || (hard_state.term, hard_state.vote) != (previous.term, previous.vote)
+            || hard_state.configuration_index != previous.configuration_index
             || (is_admitted && !self.rejoin.is_admitted_by(previous.commit_index));
         is_required.then(|| self.writes.issue(hard_state, entries, self.raft.raft_log.last_index()))
     }

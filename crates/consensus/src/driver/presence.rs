@@ -2,11 +2,16 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, MAX_MEMBER_COUNT, RejoinWait};
+use crate::{DiskOrigin, LogSource, RejoinWait};
 
 /// The sender and arrival tick of the latest message from each member.
-#[derive(Default)]
-pub(super) struct Presence([Option<(Sender, u64)>; MAX_MEMBER_COUNT as usize]);
+pub(super) struct Presence(Box<[Option<(Sender, u64)>; 256]>);
+
+impl Default for Presence {
+    fn default() -> Self {
+        Self(Box::new([None; 256]))
+    }
+}
 
 impl Presence {
     pub fn record(&mut self, sender: Sender, tick: u64) {
@@ -22,7 +27,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
-            for peer in self.config.list_peers() {
+            for peer in self.list_peers() {
                 self.send(peer, Body::Announcement);
             }
         }
@@ -31,8 +36,8 @@ impl<L: LogSource> Consensus<L> {
     /// If no member has left term 0, a reformatted disk cannot have forgotten a vote or an entry.
     pub(super) fn handle_announcement(&mut self, member: u8, term: u64) {
         if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
-            self.unused_members |= 1 << member;
-            if self.unused_members.count_ones() == u32::from(self.config.member_count) {
+            self.unannounced_members = self.unannounced_members.without(member);
+            if self.unannounced_members.count_members() == 0 {
                 self.rejoin.mark_proven();
             }
         }
@@ -59,10 +64,13 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leaderless_wait(&self) -> RejoinWait {
         let max_age_ticks = 3 * u64::from(self.config.election_ticks);
-        let senders = self.presence.0.iter().flatten().map(|(sender, _)| sender);
-        let recent = senders.filter(|sender| self.is_heard_within(sender.member, max_age_ticks));
-        let reachable = recent.map(|peer| peer.trust).chain([self.rejoin.get_trust()]).collect();
-        match self.rule.count_missing(reachable) {
+        let get_trust = |member| match self.presence.0[usize::from(member)] {
+            _ if member == self.config.member => Some(self.rejoin.get_trust()),
+            Some((sender, _)) if self.is_heard_within(member, max_age_ticks) => Some(sender.trust),
+            _ => None,
+        };
+        let reachable = self.electorate.get_voters().iter().filter_map(get_trust).collect();
+        match self.count_missing(get_trust) {
             0 => RejoinWait::Election,
             missing_count => RejoinWait::Members { reachable, missing_count },
         }

@@ -8,9 +8,11 @@
 //! request. A grant names the reader's incarnation and read id, so it cannot cover a later read,
 //! and it stays valid however late it arrives and whichever retry caused it.
 
+use std::collections::BTreeMap;
+
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{LogSource, MAX_MEMBER_COUNT, ReadGrant};
+use crate::{LogSource, ReadGrant};
 
 /// This member's own reads.
 #[derive(Default)]
@@ -34,7 +36,7 @@ struct Request {
 }
 
 /// The latest request of each member.
-type Batch = [Option<Request>; MAX_MEMBER_COUNT as usize];
+type Batch = BTreeMap<u8, Request>;
 
 /// The leader's side of reads. At most one round is in progress.
 #[derive(Default)]
@@ -51,12 +53,11 @@ impl ReadRounds {
     }
 
     fn enqueue(&mut self, member: u8, request: Request) {
-        let slot = &mut self.queued[usize::from(member)];
-        let is_superseded = slot.is_some_and(|queued| {
+        let is_superseded = self.queued.get(&member).is_some_and(|queued| {
             queued.incarnation == request.incarnation && queued.read_id > request.read_id
         });
         if !is_superseded {
-            *slot = Some(request);
+            self.queued.insert(member, request);
         }
     }
 }
@@ -120,14 +121,14 @@ impl<L: LogSource> Consensus<L> {
         // Until it commits in its own term, a leader may not know of every committed entry.
         if commit_index < leadership.term_start_index
             || reads.confirming.is_some()
-            || reads.queued.iter().all(Option::is_none)
+            || reads.queued.is_empty()
         {
             return;
         }
         reads.round += 1;
         reads.confirming = Some((commit_index, std::mem::take(&mut reads.queued)));
         let round = reads.round;
-        for peer in self.config.list_peers() {
+        for peer in self.list_peers() {
             self.send(peer, Body::Heartbeat { commit_index, round });
         }
     }
@@ -135,17 +136,13 @@ impl<L: LogSource> Consensus<L> {
     /// Grants the requests of the round in progress, if a quorum has confirmed it.
     fn finish_round(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let ReadRounds { round, confirming: Some((index, batch)), .. } = leadership.reads else {
-            return;
-        };
+        let ReadRounds { round, confirming: Some(_), .. } = leadership.reads else { return };
         if self.find_quorum_value(round, |state, _| state.confirmed_round) < round {
             return;
         }
-        if let Some(leadership) = &mut self.leadership {
-            leadership.reads.confirming = None;
-        }
-        for (request, member) in batch.into_iter().zip(0..) {
-            let Some(Request { incarnation, read_id }) = request else { continue };
+        let confirmed = self.leadership.as_mut().and_then(|state| state.reads.confirming.take());
+        let Some((index, batch)) = confirmed else { return };
+        for (member, Request { incarnation, read_id }) in batch {
             if member == self.config.member {
                 self.handle_read_reply(incarnation, read_id, index);
             } else {

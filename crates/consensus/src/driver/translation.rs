@@ -3,10 +3,10 @@
 use raft::eraftpb::{self, MessageType};
 
 use super::{Consensus, Sender};
-use crate::LogSource;
 use crate::message::{Body, Position, VoteKind};
 use crate::outbox::Outgoing;
 use crate::store::convert_from_raft;
+use crate::{LogSource, Trust};
 
 /// raft-rs reserves the id 0 for "no member".
 pub(super) fn convert_to_id(member: u8) -> u64 {
@@ -52,7 +52,11 @@ impl<L: LogSource> Consensus<L> {
             // The request is the latest message from its sender.
             candidate_incarnation: self.presence.get_incarnation(recipient),
         };
-        let create_vote_request = |kind| Body::VoteRequest { kind, last: position };
+        let create_vote_request = |kind| Body::VoteRequest {
+            kind,
+            last: position,
+            counts_behind: self.is_counted(Trust::Behind),
+        };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 let entries = message.entries.into_iter().map(convert_from_raft).collect();

@@ -64,6 +64,13 @@ pub struct Member {
     pub is_sync_stalled: bool,
 }
 
+impl Member {
+    fn new(origin: DiskOrigin) -> Self {
+        let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
+        Self { disk, marker: None, process: None, is_sync_stalled: false }
+    }
+}
+
 pub struct Process {
     pub consensus: Consensus<SharedDisk>,
     pub applied_index: u64,
@@ -101,16 +108,10 @@ pub struct Cluster {
 impl Cluster {
     /// Creates a group in which no member runs.
     pub fn format(options: Options) -> Self {
-        let create_member = |_| Member {
-            disk: SharedDisk(Rc::new(RefCell::new(Disk::format(DiskOrigin::Existing)))),
-            marker: None,
-            process: None,
-            is_sync_stalled: false,
-        };
         Self {
             faults: Faults::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
-            members: (0..options.member_count).map(create_member).collect(),
+            members: (0..options.member_count).map(|_| Member::new(DiskOrigin::Existing)).collect(),
             checker: Checker::default(),
             cut_links: BTreeSet::new(),
             capture: None,
@@ -130,8 +131,16 @@ impl Cluster {
         cluster
     }
 
+    /// Starts a member that is in no configuration yet, and returns its index.
+    pub fn add_member(&mut self) -> u8 {
+        self.members.push(Member::new(DiskOrigin::Replaced));
+        let member = self.members.len() as u8 - 1;
+        self.start_members(&[member]);
+        member
+    }
+
     pub fn list_members(&self) -> Vec<u8> {
-        (0..self.options.member_count).collect()
+        (0..self.members.len() as u8).collect()
     }
 
     pub fn list_running(&self) -> Vec<u8> {
@@ -240,7 +249,7 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, Packet { from, to, message }: Packet) {
-        if let Some(process) = &mut self.get_member(to).process {
+        if let Some(Member { process: Some(process), .. }) = self.members.get_mut(usize::from(to)) {
             process.consensus.handle_message(from, message);
         }
     }
@@ -321,7 +330,8 @@ impl Cluster {
 
     fn create_process(&mut self, member: u8) -> Process {
         let Member { disk, marker, .. } = &self.members[usize::from(member)];
-        let Disk { origin, hard_state, ref entries, .. } = *disk.0.borrow();
+        let Disk { origin, hard_state, .. } = *disk.0.borrow();
+        let last_index = disk.0.borrow().entries.len() as u64;
         let incarnation = self.random.random();
         let config = Config {
             member,
@@ -341,7 +351,7 @@ impl Cluster {
         };
         let checked_index = hard_state.commit_index.min(self.checker.committed.len() as u64);
         let applied_index = self.random.random_range(0..=checked_index);
-        let recovered = Recovered { hard_state, last_index: entries.len() as u64, applied_index };
+        let recovered = Recovered { hard_state, last_index, applied_index };
         Process {
             consensus: Consensus::new(config, recovered, disk.clone()).unwrap(),
             applied_index,

@@ -5,6 +5,7 @@ mod cluster;
 mod disk;
 mod failover;
 mod malformed;
+mod membership;
 mod randomized;
 mod reads;
 mod rejoin;

@@ -24,7 +24,6 @@ fn invalid_parameters_are_named_in_the_error() {
     let empty = Recovered::default();
     for (config, recovered, expected) in [
         (Config { member_count: 10, ..valid }, empty, "member_count 10"),
-        (Config { member: 3, ..valid }, empty, "member 3"),
         (Config { heartbeat_ticks: 5, ..valid }, empty, "heartbeat_ticks 5"),
         (Config { max_inflight_messages: 0, ..valid }, empty, "max_inflight_messages"),
         (valid, Recovered { applied_index: 1, ..empty }, "applied_index 1"),

@@ -31,6 +31,9 @@ struct Simulation {
     has_proof: Vec<bool>,
     backups: Vec<Disk>,
     has_disk_faults: bool,
+    /// Whether leaders turn voters into learners and back. Only one disk is then damaged at a time,
+    /// because there may be as few as two voters.
+    changes_voters: bool,
     repair_count: u64,
 }
 
@@ -63,6 +66,7 @@ impl Simulation {
             has_proof: vec![false; member_count.into()],
             backups: vec![Disk::format(DiskOrigin::Existing); member_count.into()],
             has_disk_faults,
+            changes_voters: false,
             repair_count: 0,
         }
     }
@@ -72,6 +76,9 @@ impl Simulation {
         for _ in 0..STEP_COUNT {
             if self.cluster.random.random_bool(fault_probability) {
                 self.inject_fault();
+            }
+            if self.changes_voters && self.cluster.random.random_bool(0.05) {
+                self.toggle_voter();
             }
             self.submit_request();
             self.cluster.run_step();
@@ -93,6 +100,20 @@ impl Simulation {
                 0 => _ = self.cluster.propose(member, 16),
                 1 => self.cluster.request_read(member),
                 _ => {}
+            }
+        }
+    }
+
+    /// Any leader may try, a deposed one too.
+    fn toggle_voter(&mut self) {
+        let (member, leader) = (self.draw_member(), self.draw_member());
+        if self.cluster.is_running(leader) {
+            let current = self.cluster.get_configuration(leader).voters;
+            let is_voter = |it: &u8| current.contains(*it) != (*it == member);
+            let (voters, learners): (Vec<_>, Vec<_>) =
+                self.cluster.list_members().into_iter().partition(is_voter);
+            if voters.len() >= 2 {
+                self.cluster.propose_members(leader, &voters, &learners);
             }
         }
     }
@@ -177,7 +198,8 @@ impl Simulation {
     fn try_set_damage(&mut self, damage: Vec<Damage>) -> bool {
         let count = |kind| damage.iter().filter(|&&it| it == kind).count();
         let tolerated_rollbacks = self.cluster.options.tolerated_rollbacks.unwrap_or(1);
-        let is_allowed = damage.len() - count(Damage::Intact) <= damage.len() / 2
+        let max_count = (damage.len() / 2).min(if self.changes_voters { 1 } else { usize::MAX });
+        let is_allowed = damage.len() - count(Damage::Intact) <= max_count
             && count(Damage::Undetectable) <= tolerated_rollbacks.into();
         if is_allowed {
             self.damage = damage;
@@ -217,6 +239,13 @@ impl Simulation {
                 cluster.get_process(member).consensus.attest_disk();
             }
         }
+        // A member with an outdated configuration cannot tell whether the latest one has a quorum.
+        let has_damage = self.damage.iter().any(|damage| *damage != Damage::Intact);
+        if self.changes_voters && has_damage && cluster.find_leader().is_none() {
+            for (member, _) in (0..).zip(&self.damage).filter(|(_, it)| **it == Damage::Intact) {
+                cluster.get_process(member).consensus.attest_disk();
+            }
+        }
         cluster.assert_convergence();
     }
 }
@@ -245,6 +274,20 @@ fn rejoin_is_safe_and_live_under_all_faults() {
     );
     let counts = [entry_count, term_count, read_count, repair_count];
     assert!(counts.iter().all(|count| *count >= get_seeds().count() as u64), "{counts:?}");
+}
+
+#[test]
+fn configuration_changes_are_safe_and_live_under_all_faults() {
+    let mut change_count = 0;
+    for seed in get_seeds() {
+        let mut simulation =
+            Simulation { changes_voters: true, ..Simulation::new(seed, true, true) };
+        simulation.run_faults();
+        simulation.assert_recovery();
+        change_count += u64::from(simulation.cluster.get_configuration(0).number);
+    }
+    println!("{change_count} changes");
+    assert!(change_count >= get_seeds().count() as u64, "{change_count}");
 }
 
 #[test]

@@ -28,14 +28,15 @@ pub(super) enum DecodeError {
 }
 
 /// Fixes the stored field order independently of [`HardState`]'s own serialization.
-type StoredHardState = (u64, Option<u8>, u64);
+type StoredHardState = (u64, Option<u8>, u64, u64);
 
 fn pack_hard_state(hard_state: &HardState) -> StoredHardState {
-    (hard_state.term, hard_state.vote, hard_state.commit_index)
+    (hard_state.term, hard_state.vote, hard_state.commit_index, hard_state.configuration_index)
 }
 
-fn unpack_hard_state((term, vote, commit_index): StoredHardState) -> HardState {
-    HardState { term, vote, commit_index }
+fn unpack_hard_state(stored: StoredHardState) -> HardState {
+    let (term, vote, commit_index, configuration_index) = stored;
+    HardState { term, vote, commit_index, configuration_index }
 }
 
 pub(super) fn encode_entry(entry: &Entry, stream: &mut Vec<u8>) {

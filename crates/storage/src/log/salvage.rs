@@ -222,7 +222,8 @@ impl Salvage {
         match self.position {
             // This commit index may cover entries in the gap that replaced the known ones.
             StreamPosition::AfterGap(commit_index) => {
-                self.hard_state = HardState { commit_index, ..hard_state };
+                let configuration_index = self.hard_state.configuration_index;
+                self.hard_state = HardState { commit_index, configuration_index, ..hard_state };
             }
             _ => (self.hard_state, self.position) = (hard_state, StreamPosition::Complete),
         }

@@ -215,7 +215,7 @@ fn failed_sync_is_not_retried() {
 fn batch_costs_one_write_and_one_sync() {
     let (disk, mut writer, _) = create_log();
     disk.set_fault(Some(Fault::FailAfter(2)));
-    let hard_state = HardState { term: 1, vote: Some(2), commit_index: 1 };
+    let hard_state = HardState { term: 1, vote: Some(2), commit_index: 1, configuration_index: 1 };
     writer.append(&hard_state, &[create_entry(1, 900), create_entry(2, 900)]).unwrap();
     writer.sync().unwrap();
     disk.crash(0);
