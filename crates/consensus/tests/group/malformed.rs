@@ -82,6 +82,8 @@ fn corrupted_messages_cause_no_panic() {
                 cluster.run_step();
             }
             packets = cluster.capture.take().unwrap();
+            // A member also answers a sender that it does not know.
+            packets.retain(|packet| packet.to < 3);
         }
         for member in cluster.list_members() {
             let status = cluster.get_status(member);
