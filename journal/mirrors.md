@@ -59,15 +59,34 @@ time is for all replicas on one thread. Disk figures are for one holder.
 - **Leaving a large merge's commit to the next checkpoint.** The peak was 359 MB instead of 342 MB,
   and reads still took 2.0 ms when the mirror reported no background work.
 
+## Holders that are down, and origins that are cut off
+
+At first replicas 0 to 2 were the only holders, so two of them down froze remote reads although five
+of seven replicas ran. A cut-off origin whose head no majority of holders had froze them too.
+
+| Option | Verdict |
+|---|---|
+| Every replica holds a mirror | 2.3 times the mirror writes on a shared disk, always. Rejected by reasoning |
+| Advance with one holder | One failure then removes the readable checkpoint, and three still freeze it |
+| The holder set as replicated state | Needs a command, and gains nothing: any pinned copy is exact |
+| **The leader derives the set from reports** | Chosen. The healthy case adds no disk I/O; other replicas send a 3-byte report twice a second |
+
+For a cut-off origin, the first idea was to omit it from the target, like a stopped region. That
+refuses reads that one holder could still answer. Its head is *optional* instead: a holder pins it if
+it has it. Silence was also the wrong signal, because large seals are not pushed during a replay.
+A head that stays the same for 10 checkpoints needs no clock, and never fires in the region that is
+itself cut off, which gets no checkpoints. The cost: if no holder has that head, the origin's
+accounts get 503 where they used to get an older exact answer. One number covers all origins, so
+the older answer and progress for the others exclude each other.
+
+The simulator now requires remote reads with any minority down.
+
 ## Limits
 
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
   that large, the readable checkpoint does not advance. The leader avoids that by sealing after
   30,000 units of weight.
 - Holders do not copy from each other, so a wiped holder stays empty while an origin is cut off.
-- A region has one readable checkpoint. If an origin is cut off while a scan of it is needed, or
-  after a scan beyond its last checkpointed head, the other origins' mirrors wait too.
-- Nothing scrubs the files. Damage is found by the read or merge that touches it.
 - During a replay of 50,000 transfers or more, scans and large merges do not start, for at most
   60 s, and pulls are 3 s apart. Those in progress continue. The effect on the local p99 has not
   been measured by itself.

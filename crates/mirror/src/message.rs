@@ -15,6 +15,9 @@ pub enum Message {
     Status(HolderStatus),
     Holder(HolderMessage),
     Region(RegionMessage),
+    /// From a replica that holds no mirror to its leader, periodically.
+    Standby,
+    Roster(Roster),
 }
 
 impl Format for Message {
@@ -45,6 +48,18 @@ pub struct HolderStatus {
     pub checkpoints: Vec<u64>,
     /// Indexed by region.
     pub origins: Vec<OriginStatus>,
+}
+
+/// From a leader to its replicas. A replica that neither list names keeps its role.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    pub term: u64,
+    /// Increases within a term.
+    pub sequence: u64,
+    /// The responsive replicas that hold mirrors, or are to begin.
+    pub holders: Vec<u8>,
+    /// The replicas that are to delete theirs.
+    pub dismissed: Vec<u8>,
 }
 
 /// A holder's progress on one origin.
@@ -121,6 +136,14 @@ impl Outbox {
 
     pub fn send_to_leader(&mut self, leader: u8, status: HolderStatus) {
         self.0.push(MirrorOutput::SendToReplica(leader, Message::Status(status).encode().into()));
+    }
+
+    pub fn send_standby(&mut self, leader: u8) {
+        self.0.push(MirrorOutput::SendToReplica(leader, Message::Standby.encode().into()));
+    }
+
+    pub fn send_roster(&mut self, replica: u8, roster: Roster) {
+        self.0.push(MirrorOutput::SendToReplica(replica, Message::Roster(roster).encode().into()));
     }
 
     pub fn send_to_region(&mut self, region: RegionId, lane: Lane, message: RegionMessage) {

@@ -13,13 +13,14 @@ use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, MAX_CONTROL_LANE_BYTES};
-use crate::message::{Message, Outbox, RegionMessage};
+use crate::message::{Message, Outbox, RegionMessage, Roster};
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
 /// After a disk error, the holder pauses for this long and then reopens its files.
 const REOPEN_DELAY_MS: u64 = 2000;
+const STANDBY_INTERVAL_MS: u64 = 500;
 
 /// Identifies the replica and its region's holders.
 #[derive(Clone, Debug)]
@@ -30,7 +31,8 @@ pub struct MirrorConfig {
     pub region: RegionId,
     /// The replica's index.
     pub replica: u8,
-    /// Replicas `0..holder_count` hold mirrors. Usually 3, or the replica count if that is lower.
+    /// The number of replicas that hold mirrors, at first those with the lowest indexes. Usually
+    /// 3, or the replica count if that is lower.
     pub holder_count: u8,
 }
 
@@ -82,6 +84,9 @@ pub struct Mirror {
     holder: Option<Holder>,
     /// Set while this replica is a holder whose store is not open.
     open_store_at_ms: Option<u64>,
+    /// The term and sequence of the last roster.
+    roster_id: (u64, u64),
+    next_standby_ms: u64,
     outbox: Outbox,
 }
 
@@ -98,19 +103,24 @@ impl Mirror {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let is_holder = regions.len() > 1 && config.replica < config.holder_count;
+        let is_holder = regions.len() > 1
+            && (config.replica < config.holder_count || Store::exists(&*disk).unwrap_or(false));
+        let reader = MirrorReader::default();
+        reader.publish_holders((0..config.holder_count).collect());
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
             config,
             disk,
-            reader: MirrorReader::default(),
+            reader,
             view: None,
             backlog: BacklogMonitor::default(),
             leader_replica: None,
             leader: None,
             holder: None,
             open_store_at_ms: is_holder.then_some(0),
+            roster_id: (0, 0),
+            next_standby_ms: 0,
             outbox: Outbox::default(),
         };
         mirror.poll_holder(0);
@@ -168,6 +178,15 @@ impl Mirror {
                     holder.handle_message(message);
                 }
             }
+            Ok(Message::Standby) => {
+                self.run_as_leader(now, |leader, context| {
+                    leader.handle_standby(context.now_ms, from)
+                });
+            }
+            Ok(Message::Roster(roster)) if self.leader_replica == Some(from) => {
+                self.handle_roster(roster);
+            }
+            Ok(Message::Roster(_)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -190,6 +209,7 @@ impl Mirror {
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
         self.poll_holder(now.monotonic_ms());
+        self.poll_standby(now.monotonic_ms());
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {
@@ -219,6 +239,40 @@ impl Mirror {
             should_defer: self.backlog.should_defer(now.monotonic_ms()),
         };
         action(leader, &mut context);
+    }
+
+    fn handle_roster(&mut self, Roster { term, sequence, mut holders, dismissed }: Roster) {
+        if (term, sequence) <= self.roster_id {
+            return;
+        }
+        self.roster_id = (term, sequence);
+        let is_holder = self.holder.is_some() || self.open_store_at_ms.is_some();
+        if !is_holder && holders.contains(&self.config.replica) {
+            tracing::info!("this replica replaces a mirror holder");
+            self.open_store_at_ms = Some(0);
+        } else if is_holder && dismissed.contains(&self.config.replica) {
+            tracing::info!("other replicas hold the mirrors; removing this replica's");
+            (self.holder, self.open_store_at_ms) = (None, None);
+            if let Err(error) = Store::remove_files(&*self.disk, &self.reader) {
+                tracing::warn!(%error, "the mirror's files stay until the next start");
+            }
+        }
+        // A new leader has not yet heard from every holder.
+        let mut previous = self.reader.list_holders();
+        previous.retain(|holder| !holders.contains(holder) && !dismissed.contains(holder));
+        holders.extend(previous);
+        holders.truncate(self.config.holder_count.into());
+        self.reader.publish_holders(holders);
+    }
+
+    fn poll_standby(&mut self, now_ms: u64) {
+        let is_standby = self.holder.is_none() && self.open_store_at_ms.is_none();
+        if let Some(leader) = self.leader_replica.filter(|_| is_standby && self.has_origins())
+            && now_ms >= self.next_standby_ms
+        {
+            self.next_standby_ms = now_ms + STANDBY_INTERVAL_MS;
+            self.outbox.send_standby(leader);
+        }
     }
 
     fn poll_holder(&mut self, now_ms: u64) {

@@ -18,6 +18,8 @@ pub struct TargetHead {
     pub accounts_height: u64,
     pub height: u64,
     pub time_ms: u64,
+    /// Whether a holder that lacks this head pins the checkpoint without it.
+    pub is_optional: bool,
 }
 
 impl TargetHead {
@@ -35,6 +37,7 @@ impl Target {
                     accounts_height: certified.head.accounts_height,
                     height: certified.head.height(),
                     time_ms: certified.head.time_ms,
+                    is_optional: false,
                 });
             peer.alarm.is_none().then_some(head)
         });

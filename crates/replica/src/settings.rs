@@ -10,7 +10,7 @@ pub struct Settings {
     pub election_timeout_ms: u64,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
-    /// The replicas with an index below this hold mirrors of the other regions.
+    /// The number of replicas that hold mirrors of the other regions.
     pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,

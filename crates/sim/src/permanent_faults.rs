@@ -63,15 +63,6 @@ impl World {
         regions().filter(has_majority).collect()
     }
 
-    /// The readable checkpoint advances only with a majority of the mirror holders.
-    pub fn has_mirror_majority(&self, region: RegionId) -> bool {
-        let holders =
-            self.list_replicas(region).take(self.scenario.settings.mirror_holder_count.into());
-        let (retired, live): (Vec<_>, Vec<_>) =
-            holders.partition(|&it| self.machines[it].is_retired);
-        live.len() > retired.len()
-    }
-
     /// Kills as many random replicas as the others can do without.
     fn retire_minority(&mut self, region: RegionId) {
         self.update_trust(region);

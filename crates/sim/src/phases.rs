@@ -93,7 +93,7 @@ impl World {
             let operation = Operation::ReadAccounts(list_account_ids(region).collect());
             self.require_operation(region, Some(replica), operation);
             let peer = self.draw_other_region(region);
-            if peer != region && self.has_mirror_majority(region) {
+            if peer != region {
                 let operation = Operation::ReadRemote(self.draw_account(peer), number);
                 self.require_operation(region, Some(replica), operation);
             }

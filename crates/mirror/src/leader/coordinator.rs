@@ -9,6 +9,7 @@ use zledger_types::{Control, RegionId, RegionView};
 
 use super::Context;
 use super::feed::Feed;
+use super::roster::{REPORT_TIMEOUT_MS, RosterKeeper};
 use crate::message::{HolderMessage, HolderStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
@@ -18,8 +19,8 @@ const MIN_TARGET_INTERVAL_MS: u64 = 700;
 /// A target may be unreachable, such as after a scan at a later height.
 const TARGET_TIMEOUT_MS: u64 = 2500;
 const TARGET_RETRANSMISSION_TIMEOUT_MS: u64 = 250;
-/// A holder is sent nothing new after this long without a status.
-const HOLDER_TIMEOUT_MS: u64 = 2000;
+/// An origin whose head is the same in this many checkpoints is cut off, and no longer waited for.
+const CUT_OFF_CHECKPOINT_COUNT: u64 = 10;
 
 struct HolderProgress {
     status: HolderStatus,
@@ -34,6 +35,9 @@ pub struct Coordinator {
     targeted_at_ms: u64,
     proposed_number: u64,
     scan_ids: SessionId,
+    /// For each region, its height in the last target and the first target with that height.
+    head_ages: BTreeMap<usize, (u64, u64)>,
+    pub roster: RosterKeeper,
     pub feeds: BTreeMap<RegionId, Feed>,
 }
 
@@ -45,12 +49,15 @@ impl Coordinator {
             targeted_at_ms: 0,
             proposed_number: 0,
             scan_ids: SessionId { term, sequence: 0 },
+            head_ages: BTreeMap::new(),
+            roster: RosterKeeper::new(config.holder_count, term),
             feeds: config.iter_origins().map(|origin| (origin, Feed::new(origin))).collect(),
         }
     }
 
     /// `status` must have one origin per region.
     pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: HolderStatus) {
+        self.roster.handle_report(now_ms, holder, Some(&status));
         for (origin, feed) in &mut self.feeds {
             feed.handle_status(now_ms, holder, status.origins[origin.index()]);
         }
@@ -61,7 +68,10 @@ impl Coordinator {
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        self.holders.retain(|_, progress| now_ms < progress.heard_at_ms + HOLDER_TIMEOUT_MS);
+        self.roster.poll(now_ms, view.readable_checkpoint, context.outbox);
+        self.holders.retain(|&holder, progress| {
+            self.roster.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
+        });
         self.propose_if_durable(context, view.readable_checkpoint);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
@@ -104,8 +114,21 @@ impl Coordinator {
             latest.number > target.number && now_ms >= self.targeted_at_ms + interval_ms
         });
         if is_due {
-            self.target = Some(Target::new(latest, view));
-            self.targeted_at_ms = now_ms;
+            let mut target = Target::new(latest, view);
+            self.mark_cut_off_origins(&mut target);
+            (self.target, self.targeted_at_ms) = (Some(target), now_ms);
+        }
+    }
+
+    /// A cut-off origin cannot answer a scan, so waiting for it would freeze every other origin.
+    fn mark_cut_off_origins(&mut self, target: &mut Target) {
+        for (origin, head) in target.heads.iter_mut().enumerate() {
+            let Some(head) = head else { continue };
+            let age = self.head_ages.entry(origin).or_insert((head.height, target.number));
+            if age.0 != head.height {
+                *age = (head.height, target.number);
+            }
+            head.is_optional = target.number - age.1 >= CUT_OFF_CHECKPOINT_COUNT;
         }
     }
 }

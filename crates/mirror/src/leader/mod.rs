@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod feed;
+mod roster;
 mod scan_receiver;
 mod scan_sender;
 mod send_cursor;
@@ -53,9 +54,13 @@ impl Leader {
     }
 
     pub fn handle_status(&mut self, context: &Context, holder: u8, status: HolderStatus) {
-        if holder < context.config.holder_count && status.origins.len() == context.buffers.len() {
+        if status.origins.len() == context.buffers.len() {
             self.coordinator.handle_status(context.now_ms, holder, status);
         }
+    }
+
+    pub fn handle_standby(&mut self, now_ms: u64, replica: u8) {
+        self.coordinator.roster.handle_report(now_ms, replica, None);
     }
 
     pub fn handle_scan(&mut self, scan: AccountScan) {

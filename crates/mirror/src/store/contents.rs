@@ -11,7 +11,8 @@ use super::layer::Layer;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedCheckpoint {
     pub number: u64,
-    /// Indexed by region. The holder's own region and a stopped region have `None`.
+    /// Indexed by region. The holder's own region, a stopped region and an optional one that
+    /// the holder lacked have `None`.
     pub heads: Vec<Option<PinnedHead>>,
 }
 

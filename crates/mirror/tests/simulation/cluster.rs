@@ -18,7 +18,7 @@ const SEAL_INTERVAL_MS: u64 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 const ONE_WAY_DELAY_MS: u64 = 120;
 pub const HOLDER_COUNT: usize = 3;
-pub const REPLICA_COUNT: usize = 4;
+pub const REPLICA_COUNT: usize = 7;
 
 pub struct Replica {
     config: MirrorConfig,
@@ -211,12 +211,18 @@ impl Cluster {
         self.run_until(timeout_ms, |cluster| {
             regions.iter().all(|&region| {
                 let state = &cluster.regions[region];
-                let mut running =
-                    (0..HOLDER_COUNT).filter(|&i| state.replicas[i].process.is_some());
+                let mut running = cluster.list_holders(region).into_iter();
                 state.view.readable_checkpoint >= number
                     && running.all(|holder| cluster.can_serve(region, holder))
             })
         })
+    }
+
+    /// Lists the running replicas that have mirror files.
+    pub fn list_holders(&self, region: usize) -> Vec<usize> {
+        let replicas = &self.regions[region].replicas;
+        let is_holder = |it: &Replica| it.process.is_some() && !it.disk.list().unwrap().is_empty();
+        (0..REPLICA_COUNT).filter(|&index| is_holder(&replicas[index])).collect()
     }
 
     pub fn can_serve(&self, region: usize, replica: usize) -> bool {

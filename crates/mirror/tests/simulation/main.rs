@@ -14,7 +14,7 @@ use bytes::Bytes;
 use zledger_storage::{Fault, MemoryDisk};
 use zledger_types::{LinkMode, Now, RegionId};
 
-use crate::cluster::{Cluster, HOLDER_COUNT};
+use crate::cluster::{Cluster, HOLDER_COUNT, REPLICA_COUNT};
 
 const ALL_REGIONS: &[usize] = &[0, 1, 2];
 /// More accounts than a change buffer takes from one seal.
@@ -150,6 +150,7 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
     cluster.run_for(200);
     let readable = cluster.regions[0].view.readable_checkpoint;
     (1..HOLDER_COUNT).for_each(|holder| cluster.crash_replica(0, holder));
+    (HOLDER_COUNT..REPLICA_COUNT).for_each(|standby| cluster.crash_replica(0, standby));
     cluster.run_for(60_000);
     assert_eq!(cluster.regions[0].view.readable_checkpoint, readable);
     cluster.crash_replica(0, 0);
@@ -158,6 +159,47 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
         assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
     }
     cluster.run_until_current(10_000, &[0]);
+}
+
+#[test]
+fn holders_that_stay_down_are_replaced_and_the_surplus_is_dismissed() {
+    for (down_count, delay_ms) in [(1, 120_000), (2, 10_000), (3, 10_000)] {
+        let mut cluster = start_loaded_cluster(&[2000; 3]);
+        (0..down_count).for_each(|holder| cluster.crash_replica(0, holder));
+        cluster.elect_leader(0, 6);
+        let expected: Vec<_> = (down_count..down_count + HOLDER_COUNT).collect();
+        let elapsed_ms = cluster.run_until(delay_ms + 1000, |it| it.list_holders(0) == expected);
+        assert!(elapsed_ms >= delay_ms);
+        cluster.run_until_current(6000, &[0]);
+
+        (0..down_count).for_each(|holder| cluster.start_replica(0, holder));
+        cluster.start_replica(0, 3);
+        cluster.elect_leader(0, 0);
+        cluster.run_until(1000, |cluster| cluster.list_holders(0).len() == HOLDER_COUNT);
+        let holders = cluster.list_holders(0);
+        assert!(holders.iter().filter(|&&holder| cluster.can_serve(0, holder)).count() >= 2);
+        cluster.run_until_current(6000, &[0]);
+        let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
+        assert!(reader.list_holders().into_iter().map(usize::from).eq(holders.iter().copied()));
+        assert!((0..2100).all(|index| cluster.verify_read(0, holders[2], 1, index)));
+    }
+}
+
+#[test]
+fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
+    let mut cluster = start_loaded_cluster(&[2000; 3]);
+    cluster.regions[2].is_cut_off = true;
+    cluster.run_for(2000);
+    // Without their buffers, neither leader can supply region 2's accounts.
+    cluster.start_replica(1, 0);
+    (0..2).for_each(|holder| cluster.replace_disk(0, holder, MemoryDisk::new()));
+    cluster.run_until_current(20_000, &[0]);
+    cluster.run_until_current(3000, &[0]);
+    assert!(!cluster.verify_read(0, 1, 2, 0));
+    assert!((0..2100).all(|index| cluster.verify_read(0, 2, 2, index)));
+
+    cluster.regions[2].is_cut_off = false;
+    cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
 }
 
 #[test]

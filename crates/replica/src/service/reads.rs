@@ -60,9 +60,13 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-        let holder_count = context.settings.mirror_holder_count.min(context.replica_count());
-        for offset in 0..holder_count {
-            let replica = Some((context.replica() + offset) % holder_count);
+        // This replica comes first if it is a holder, and the others spread their reads.
+        let mut holders = context.mirror.list_holders();
+        let own_index = holders.iter().position(|&holder| holder == context.replica());
+        let first_index =
+            own_index.unwrap_or(usize::from(context.replica()) % holders.len().max(1));
+        holders.rotate_left(first_index);
+        for replica in holders.into_iter().map(Some) {
             let (holder, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
             if let Ok(CallResult::Account(account)) =
@@ -71,7 +75,9 @@ impl<P: Ports> Service<P> {
                 return Ok(account);
             }
         }
-        Err(ServiceError::Unavailable(format!("no reachable mirror has checkpoint {checkpoint}")))
+        Err(ServiceError::Unavailable(format!(
+            "no reachable mirror has the account's region at checkpoint {checkpoint}"
+        )))
     }
 
     /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.
