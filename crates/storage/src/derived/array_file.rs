@@ -1,6 +1,7 @@
 //! An append-only array of fixed-size items.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::block_file::BlockFile;
@@ -35,15 +36,17 @@ impl<const N: usize> ArrayFile<N> {
 
     /// Returns the item at `index`.
     pub fn read(&self, index: u64) -> io::Result<[u8; N]> {
-        let length = self.len();
-        if index >= length {
-            let name = self.blocks.get_name();
-            return Err(create_input_error(format!(
-                "index {index} of {name} is not in 0..{length}"
-            )));
-        }
+        self.check_index(index)?;
         let offset = index * Self::BLOCK_SIZE;
         Ok(get_array(&self.blocks.read_block(offset..offset + Self::BLOCK_SIZE)?, 0))
+    }
+
+    /// Returns the items at `indexes`, usually with one read.
+    pub fn read_range(&self, indexes: Range<u64>) -> io::Result<Vec<[u8; N]>> {
+        indexes.clone().next_back().map_or(Ok(()), |last| self.check_index(last))?;
+        let offsets = (indexes.start..=indexes.end).map(|index| index * Self::BLOCK_SIZE);
+        let blocks = self.blocks.read_blocks(&offsets.collect::<Vec<_>>())?;
+        Ok(blocks.iter().map(|block| get_array(block, 0)).collect())
     }
 
     /// Returns the number of items.
@@ -59,5 +62,15 @@ impl<const N: usize> ArrayFile<N> {
     /// Makes all earlier appends durable, without blocking the appender.
     pub fn sync(&self) -> io::Result<()> {
         self.blocks.sync()
+    }
+
+    fn check_index(&self, index: u64) -> io::Result<()> {
+        let (length, name) = (self.len(), self.blocks.get_name());
+        match index < length {
+            true => Ok(()),
+            false => {
+                Err(create_input_error(format!("index {index} of {name} is not in 0..{length}")))
+            }
+        }
     }
 }

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 
 use crate::Disk;
 use crate::error::FailureLatch;
-use crate::format::{CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum};
+use crate::format::{
+    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, strip_checksum,
+};
 
 /// The buffer grows by chunks of this size, so an append never copies earlier data.
 const CHUNK_SIZE: usize = 64 << 10;
@@ -95,6 +97,26 @@ impl BlockFile {
             Some(block) => self.file.verify_block(file_offset, block, position),
             None => self.file.read_block(file_offset, (range.end - range.start) as usize, position),
         }
+    }
+
+    /// Returns the data of the blocks between consecutive `offsets`, with one read if all are written.
+    pub fn read_blocks(&self, offsets: &[u64]) -> io::Result<Vec<Bytes>> {
+        let ranges = offsets.array_windows().map(|&[start, end]| start.min(end)..end);
+        let (Some(&start), Some(&end)) = (offsets.first(), offsets.last()) else {
+            return Ok(Vec::new());
+        };
+        if !offsets.is_sorted() || end > self.buffer.lock().get_start_offset() {
+            return ranges.map(|range| self.read_block(range).map(Bytes::from)).collect();
+        }
+        let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
+        let verify_block = |range: Range<u64>| {
+            let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
+            let data = strip_checksum([0, range.start], block).ok_or_else(|| {
+                self.file.report_corruption(HEADER_SIZE + range.start, "checksum mismatch")
+            })?;
+            Ok(bytes.slice_ref(data))
+        };
+        ranges.map(verify_block).collect()
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! An append-only sequence of variable-size records.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -47,14 +48,27 @@ impl RecordFile {
     /// after [`open`](Self::open) that holds only once the discard is repeated.
     pub fn read(&self, index: u64) -> io::Result<Bytes> {
         let result = self.read_unchecked(index);
-        // Checked after the read, which a concurrent discard may have made fail.
+        self.check_retained(index).and(result)
+    }
+
+    /// Returns the records at `indexes`, usually with two reads.
+    pub fn read_range(&self, indexes: Range<u64>) -> io::Result<Vec<Bytes>> {
+        let ends = self.end_offsets.read_range(indexes.start.saturating_sub(1)..indexes.end)?;
+        let start_of_file = (indexes.start == 0).then_some(0);
+        let offsets = start_of_file.into_iter().chain(ends.into_iter().map(u64::from_le_bytes));
+        let result = self.records.read_blocks(&offsets.collect::<Vec<_>>());
+        self.check_retained(indexes.start).and(result)
+    }
+
+    /// Runs after a read, which a concurrent discard may have made fail.
+    fn check_retained(&self, index: u64) -> io::Result<()> {
         let first_index = self.first_index.load(Ordering::SeqCst);
         if index < first_index {
             let name = self.records.get_name();
             let message = format!("record {index} of {name} is discarded, first is {first_index}");
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
-        result
+        Ok(())
     }
 
     /// Returns the number of records, including the discarded ones.

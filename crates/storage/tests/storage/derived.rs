@@ -154,3 +154,23 @@ fn records_stay_readable_during_concurrent_syncs() {
         }
     });
 }
+
+#[test]
+fn ranges_of_written_and_buffered_records_are_read_and_verified() {
+    let disk = MemoryDisk::new();
+    let file = RecordFile::open(share_disk(&disk), "records", 0).unwrap();
+    let expected: Vec<_> = (0..12).map(|size| vec![size; size.into()]).collect();
+    for (index, record) in expected.iter().enumerate() {
+        file.append(record).unwrap();
+        if index == 7 {
+            file.sync().unwrap();
+        }
+    }
+    for (start, end) in (0..=12).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+        assert_eq!(file.read_range(start as u64..end as u64).unwrap(), expected[start..end]);
+    }
+    assert_eq!(file.read_range(5..13).unwrap_err().kind(), ErrorKind::InvalidInput);
+    let stored = disk.open("records").unwrap();
+    stored.write_at(stored.get_length().unwrap() - 6, &[0xff]).unwrap();
+    assert_eq!(file.read_range(0..8).unwrap_err().kind(), ErrorKind::InvalidData);
+}
