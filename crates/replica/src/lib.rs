@@ -14,6 +14,7 @@
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
+mod activity;
 mod actor;
 mod calls;
 mod certifier;

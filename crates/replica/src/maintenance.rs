@@ -1,4 +1,4 @@
-//! The background actor: it syncs the derived files, merges the index and writes snapshots, all
+//! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
 //! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
 //! When it has no such work, it runs the scrub.
 
@@ -11,6 +11,7 @@ use zledger_storage::{Disk, IndexMaintainer, SnapshotWriter};
 use zledger_types::LinkMode;
 use zledger_types::encoding::Format;
 
+use crate::activity::ActivityMaintainer;
 use crate::context::Context;
 use crate::history::{History, SnapshotLayout};
 use crate::scrub::Scrub;
@@ -47,6 +48,7 @@ pub struct Maintenance {
     context: Arc<Context>,
     disk: Arc<dyn Disk>,
     index: IndexMaintainer,
+    activity: ActivityMaintainer,
     snapshot: Option<(SnapshotJob, SnapshotWriter)>,
     /// Whether `snapshot` has written all its chunks.
     is_snapshot_written: bool,
@@ -64,6 +66,7 @@ impl Maintenance {
             context,
             disk,
             index,
+            activity: ActivityMaintainer::default(),
             snapshot: None,
             is_snapshot_written: false,
             next_file_sync_us: 0,
@@ -71,11 +74,24 @@ impl Maintenance {
     }
 
     /// Returns the number of bytes written.
-    fn step_index(&mut self) -> io::Result<u64> {
+    fn step_id_index(&mut self) -> io::Result<u64> {
         let has_work = self.index.run_step()?;
-        self.context.is_maintaining_index.store(has_work, Ordering::Relaxed);
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
         Ok(if has_work { step_bytes } else { 0 })
+    }
+
+    /// Returns the cost in bytes. The activity index yields to the replay of a backlog.
+    fn step_indexes(&mut self) -> io::Result<u64> {
+        let is_paused = self.is_draining() || self.context.health.is_low_on_space();
+        let cost =
+            self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
+        self.context.is_maintaining_index.store(cost > 0, Ordering::Relaxed);
+        Ok(cost)
+    }
+
+    fn is_draining(&self) -> bool {
+        let view = self.context.history.get_view();
+        view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
     }
 
     /// Returns the number of bytes written.
@@ -95,6 +111,7 @@ impl Maintenance {
         {
             let (job, writer) = self.snapshot.take().expect("matched above");
             history.files.sync()?;
+            history.files.activity.sync()?;
             writer.finish()?;
             history.files.discard_resolved_holds(&job.first_unresolved_parcels)?;
             self.scrub.has_snapshot = true;
@@ -107,9 +124,7 @@ impl Maintenance {
     /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
     fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
         let (context, settings) = (&self.context, &self.context.settings);
-        let view = context.history.get_view();
-        let is_draining = view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling);
-        if is_draining || context.is_suspended || settings.scrub_bytes_per_second == 0 {
+        if self.is_draining() || context.is_suspended || settings.scrub_bytes_per_second == 0 {
             return Ok(IDLE_INTERVAL_US);
         }
         if now_us >= self.next_scrub_us {
@@ -140,7 +155,7 @@ impl Actor for Maintenance {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;
         }
-        let delay_us = match self.step_index()? + self.step_snapshot()? {
+        let delay_us = match self.step_indexes()? + self.step_snapshot()? {
             0 => self.step_scrub(start_us)?,
             // Memtables would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,

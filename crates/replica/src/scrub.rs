@@ -104,7 +104,10 @@ impl Scrub {
                 let hashed = history.files.list_parcel_and_checkpoint_files();
                 let resolutions = history.files.peers.iter().map(|peer| peer.resolutions.len());
                 let lengths = hashed.map(|file| file.records.len()).chain(resolutions);
-                Stage::Items { item_index: 0, end_index: lengths.max().unwrap_or(0) }
+                Stage::Items {
+                    item_index: 0,
+                    end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
+                }
             }
             Stage::Items { .. } => Stage::Index(ScrubCursor::default()),
             Stage::Index(_) => Stage::Snapshot(None),
@@ -192,7 +195,7 @@ fn verify_items(context: &Context, index: u64) -> io::Result<u64> {
     for peer in files.peers.iter().filter(|peer| index < peer.resolutions.len()) {
         peer.resolutions.read(index)?;
     }
-    Ok(byte_count)
+    Ok(byte_count + files.activity.verify_items(index)?)
 }
 
 fn verify_next_chunk(

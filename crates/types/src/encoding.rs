@@ -48,6 +48,9 @@ pub enum Tag {
     BlockPage = 38,
     CheckpointPage = 39,
     ReplayState = 40,
+    SegmentBoundary = 90,
+    PostingPage = 91,
+    StatementCursor = 92,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -7,6 +7,7 @@
 //! The order of fields and enum variants is part of the stored, signed and wire formats.
 
 mod account;
+mod activity;
 mod alarm;
 mod audit;
 mod block;
@@ -30,6 +31,7 @@ mod time;
 mod view;
 
 pub use account::*;
+pub use activity::*;
 pub use alarm::*;
 pub use audit::*;
 pub use block::*;

@@ -61,6 +61,20 @@ impl ExecutedBlock {
         Self { block, record, tree, signature: OnceLock::new() }
     }
 
+    /// Joins a log entry with its encoded [`BlockRecord`].
+    pub fn decode(entry: &Entry, record: &[u8]) -> io::Result<Self> {
+        let height = entry.index;
+        let record =
+            BlockRecord::decode(record).map_err(|error| report_rewritten_block(height, error))?;
+        let block = decode_block(entry)?;
+        let shape =
+            (record.header.height, record.results.outcomes.len(), record.results.commands.len());
+        if shape != (height, block.requests.len(), block.commands.len()) {
+            return Err(report_rewritten_block(height, "its results are those of another block"));
+        }
+        Ok(Self::new(block, record, None))
+    }
+
     pub fn height(&self) -> u64 {
         self.record.header.height
     }

@@ -11,6 +11,7 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Hash, RegionId, Stream};
 
 use super::resolutions::Resolutions;
+use crate::activity::ActivityIndex;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
 pub(crate) const DERIVED_PREFIX: &str = "derived-";
@@ -57,6 +58,8 @@ pub(crate) struct FileLengths {
     checkpoints: u64,
     /// Holds, outcomes and resolutions, by region.
     peers: Vec<[u64; 3]>,
+    /// The nodes on each level of the activity index.
+    activity: Vec<u64>,
 }
 
 /// The first chunk of a snapshot: what the other files must have for it to be usable.
@@ -80,6 +83,8 @@ pub(crate) struct Files {
     pub checkpoints: HashedFile,
     /// One per region. The region's own stays empty.
     pub peers: Vec<PeerFiles>,
+    /// The executor does not append to it, and [`Self::sync`] leaves it out.
+    pub activity: Arc<ActivityIndex>,
     /// The names of all these files.
     pub names: Arc<[String]>,
 }
@@ -106,6 +111,7 @@ impl Files {
             blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
             peers: peers.collect::<io::Result<_>>()?,
+            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
             names: disk.list()?.into_iter().filter(is_own_name).collect(),
         })
     }
@@ -136,6 +142,7 @@ impl Files {
             blocks: self.blocks.records.len(),
             checkpoints: self.checkpoints.records.len(),
             peers: peers.collect(),
+            activity: self.activity.get_node_counts(),
         }
     }
 

@@ -7,6 +7,7 @@ mod block;
 mod files;
 mod reader;
 mod resolutions;
+mod scan;
 
 use std::collections::VecDeque;
 use std::io;
@@ -141,15 +142,8 @@ impl History {
 
     /// Reads the executed block at `height`, whose entry must be durable, without the cache.
     pub fn read_stored_block(&self, height: u64) -> io::Result<ExecutedBlock> {
-        let record = BlockRecord::decode(&self.files.blocks.records.read(height - 1)?)
-            .map_err(|error| report_rewritten_block(height, error))?;
-        let block = decode_block(&self.log.read_entries(height, height + 1, 0)?[0])?;
-        let shape =
-            (record.header.height, record.results.outcomes.len(), record.results.commands.len());
-        if shape != (height, block.requests.len(), block.commands.len()) {
-            return Err(report_rewritten_block(height, "its results are those of another block"));
-        }
-        Ok(ExecutedBlock::new(block, record, None))
+        let record = self.files.blocks.records.read(height - 1)?;
+        ExecutedBlock::decode(&self.log.read_entries(height, height + 1, 0)?[0], &record)
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

@@ -3,6 +3,7 @@
 //! These futures need no particular runtime: they wait only for replies from actors, and the
 //! actors enforce every timeout.
 
+mod activity;
 mod attestation;
 mod audit;
 mod proofs;

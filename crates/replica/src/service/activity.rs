@@ -1,0 +1,84 @@
+//! Feeds and statements. They need a majority of the region, and no other region.
+
+use std::io;
+
+use zledger_types::{
+    BankId, FeedPage, ServiceError, StatementCursor, StatementPage, StatementQuery,
+};
+
+use super::Service;
+use crate::Ports;
+use crate::activity::{ActivityReader, Boundary};
+
+impl<P: Ports> Service<P> {
+    /// Reads, linearizably, from 1 to `limit` entries of `bank` after `after_sequence`.
+    pub async fn read_feed(
+        &self,
+        bank: BankId,
+        after_sequence: u64,
+        limit: usize,
+    ) -> Result<FeedPage, ServiceError> {
+        self.wait_until_current().await?;
+        let last_sequence = after_sequence.saturating_add(limit as u64);
+        let page = self.read_activity(
+            |boundary| boundary.get_entry_count(bank) > last_sequence,
+            |reader| reader.read_feed(bank, after_sequence, limit),
+        )?;
+        page.ok_or_else(|| {
+            let cause =
+                format!("the cursor is at event {after_sequence}, after the end of the feed");
+            ServiceError::NotFound(cause)
+        })
+    }
+
+    /// Fixes the blocks and the balances of a statement, linearizably.
+    pub async fn open_statement(
+        &self,
+        query: StatementQuery,
+    ) -> Result<StatementCursor, ServiceError> {
+        let account = self.read_accounts(vec![query.account]).await?.pop().flatten();
+        let account = account.ok_or_else(|| {
+            let id = self.context.genesis.format_account_id(query.account);
+            ServiceError::NotFound(format!("the account {id} does not exist"))
+        })?;
+        self.read_activity(
+            |boundary| query.to_ms.is_some_and(|to_ms| boundary.time_ms >= to_ms),
+            |reader| reader.open_statement(query, account.currency),
+        )
+    }
+
+    /// Reads up to `limit` items after `cursor`, which may come from any replica of the region.
+    pub async fn read_statement(
+        &self,
+        cursor: StatementCursor,
+        limit: usize,
+    ) -> Result<StatementPage, ServiceError> {
+        self.wait_until_current().await?;
+        let last_height = cursor.last_height;
+        let page = self.read_activity(
+            |boundary| boundary.height >= last_height,
+            |reader| reader.read_statement(cursor, limit),
+        )?;
+        page.ok_or_else(|| {
+            ServiceError::NotFound("the cursor does not match this region's chain".to_owned())
+        })
+    }
+
+    /// Runs `work` once the index is current, or has a boundary that `is_sufficient`.
+    fn read_activity<T>(
+        &self,
+        is_sufficient: impl Fn(&Boundary) -> bool,
+        work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
+    ) -> Result<T, ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
+        let result = self.ports.run_blocking(|| {
+            let reader =
+                ActivityReader::catch_up(&self.context.history, is_sufficient, has_expired)?;
+            reader.as_ref().map(work).transpose()
+        });
+        result.map_err(|error| self.report_storage_error(error))?.ok_or_else(|| {
+            ServiceError::Unavailable("the replica is still indexing its history".to_owned())
+        })
+    }
+}
