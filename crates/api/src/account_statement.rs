@@ -30,6 +30,16 @@ pub struct StatementPage {
     pub next_cursor: Option<String>,
 }
 
+impl StatementPage {
+    /// Returns the page as lines for a [`StatementEncoder`], with the summary if it `is_first`.
+    pub fn into_lines(self, is_first: bool) -> impl Iterator<Item = StatementLine> {
+        (is_first.then_some(StatementLine::Summary(self.summary)).into_iter())
+            .chain(self.entries.into_iter().map(StatementLine::Entry))
+            .chain(self.open_holds.into_iter().map(StatementLine::OpenHold))
+            .chain(self.totals.map(StatementLine::Totals))
+    }
+}
+
 /// What is known about a statement before its entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementSummary {

@@ -13,6 +13,7 @@ mod feed;
 mod outcome;
 mod problem;
 mod scalar;
+mod statement_csv;
 mod status;
 mod supply;
 mod transfer;
@@ -30,6 +31,7 @@ pub use feed::{DEFAULT_PAGE_ITEMS, EntryKind, FeedEvent, FeedFormat, FeedPage, M
 pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
 pub use problem::{Problem, ProblemCode};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
+pub use statement_csv::CsvEncoder;
 pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status, Storage};
 pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
 pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};

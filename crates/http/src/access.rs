@@ -14,6 +14,7 @@ pub(crate) enum Operation {
     SendTransfer,
     ChangeSupply,
     ReadTransfer,
+    ReadActivity,
     ExportBlocks,
 }
 
@@ -34,6 +35,10 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
         Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
+        Operation::ReadActivity => (
+            principal != Treasury,
+            "only a bank, the operator or the auditor may read a feed or a statement",
+        ),
         Operation::ReadTransfer => {
             (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")
         }
@@ -62,7 +67,7 @@ pub(crate) fn get_default_sender(principal: Principal) -> Result<BankId> {
     match principal {
         Principal::Bank(bank) => Ok(bank),
         _ => {
-            let detail = "the sending bank is required unless the credential is a bank's";
+            let detail = "the bank is required unless the credential is a bank's";
             Err(Problem::new(ProblemCode::InvalidRequest, detail).with_field("bank").into())
         }
     }

@@ -3,10 +3,10 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, Hash, HeaderProof,
-    Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, TransferId,
-    TransferRecord,
+    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, FeedPage, Hash,
+    HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -72,4 +72,13 @@ pub trait Backend: Send + Sync + 'static {
     /// Encodes the page of the first leaves of `tree` in `range`, which is not empty and counts
     /// from 1.
     fn read_page(&self, tree: AuditTree, range: RangeInclusive<u64>) -> impl Reply<Vec<u8>>;
+
+    /// Reads, linearizably, up to `limit` entries of `bank` after `after_sequence`.
+    fn read_feed(&self, bank: BankId, after_sequence: u64, limit: usize) -> impl Reply<FeedPage>;
+
+    /// Fixes, linearizably, the blocks and the balances of a statement.
+    fn open_statement(&self, query: StatementQuery) -> impl Reply<StatementCursor>;
+
+    /// Reads up to `limit` items of a statement after `cursor`, which a client may have changed.
+    fn read_statement(&self, cursor: StatementCursor, limit: usize) -> impl Reply<StatementPage>;
 }

@@ -32,6 +32,8 @@ const READ_CAPACITY_REQUESTS: usize = 8192;
 /// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
 const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
 const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
+/// The capacity for feeds and statements, each of which holds one page of at most 4 MB.
+const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -41,6 +43,7 @@ pub(crate) struct Pools {
     batch: Arc<FairPool<Principal>>,
     read: Arc<FairPool<Principal>>,
     large_read: Arc<FairPool<Principal>>,
+    activity: Arc<FairPool<Principal>>,
 }
 
 impl Pools {
@@ -50,6 +53,7 @@ impl Pools {
             batch: FairPool::new(BATCH_CAPACITY_BYTES),
             read: FairPool::new(READ_CAPACITY_REQUESTS),
             large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
+            activity: FairPool::new(ACTIVITY_CAPACITY_REQUESTS),
         }
     }
 }
@@ -126,6 +130,8 @@ async fn admit_request(
     }
     let (pool, cost) = if is_large_read {
         (&pools.large_read, (length as usize).max(MIN_LARGE_READ_COST_BYTES))
+    } else if matches!(last_segment, Some("events" | "statement")) {
+        (&pools.activity, 1)
     } else if is_batch {
         (&pools.batch, (length as usize).max(MIN_BATCH_COST_BYTES))
     } else if parts.method == Method::POST {
@@ -182,6 +188,13 @@ async fn attach_permit(response: Response, permit: Permit<Principal>) -> Respons
     }
 
     let (parts, body) = response.into_parts();
-    let bytes = body.collect().await.expect("handlers return in-memory bodies").to_bytes();
+    if body.size_hint().exact().is_none() {
+        let body = body.map_frame(move |frame| {
+            let _permit = &permit;
+            frame
+        });
+        return Response::from_parts(parts, Body::new(body));
+    }
+    let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
     Response::from_parts(parts, Bytes::from_owner(ReplyBuffer { bytes, _permit: permit }).into())
 }

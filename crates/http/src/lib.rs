@@ -12,6 +12,7 @@
 //! depends on ledger state: whatever does is a recorded outcome.
 
 mod access;
+mod activity;
 mod admission;
 mod backend;
 mod decode;

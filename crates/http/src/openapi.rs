@@ -6,7 +6,9 @@ use utoipa::{
 };
 use zledger_api as api;
 
-use crate::routes::{accounts, audit, checkpoints, monitoring, supply, transfers};
+use crate::routes::{
+    accounts, audit, checkpoints, feed, monitoring, statements, supply, transfers,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,6 +34,8 @@ use crate::routes::{accounts, audit, checkpoints, monitoring, supply, transfers}
         transfers::lookup_transfers,
         transfers::get_transfer,
         transfers::get_proof,
+        feed::get_events,
+        statements::get_account_statement,
         checkpoints::get_latest_checkpoint,
         checkpoints::get_checkpoint,
         checkpoints::get_reconciliation,
@@ -47,7 +51,7 @@ use crate::routes::{accounts, audit, checkpoints, monitoring, supply, transfers}
         monitoring::check_readiness,
         monitoring::get_openapi,
     ),
-    components(schemas(api::Problem, api::ReceiptMode, api::TreeName)),
+    components(schemas(api::Direction, api::FeedFormat, api::Problem, api::StatementFormat, api::StatementLine, api::ReceiptMode, api::TreeName)),
     security(("mutual_tls" = [])),
     modifiers(&CommonParts)
 )]

@@ -240,11 +240,11 @@ impl Renderer {
         }
     }
 
-    fn render_position(&self, Position { height, index }: Position) -> api::Position {
+    pub fn render_position(&self, Position { height, index }: Position) -> api::Position {
         api::Position { region: self.get_name(self.region), height, index }
     }
 
-    fn render_account_id(&self, id: AccountId) -> api::AccountId {
+    pub fn render_account_id(&self, id: AccountId) -> api::AccountId {
         self.genesis.format_account_id(id).into()
     }
 
@@ -324,7 +324,7 @@ fn convert_status(status: Status) -> (api::OutcomeStatus, Option<api::Reason>) {
     }
 }
 
-fn convert_reason(reason: Reason) -> api::Reason {
+pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
     match reason {
         Reason::InsufficientFunds => api::Reason::InsufficientFunds,
         Reason::AccountNotFound => api::Reason::AccountNotFound,

@@ -11,6 +11,7 @@ use zledger_types::{Genesis, Principal, ReceiptMode, RegionId, Request};
 
 use crate::{
     Backend,
+    activity::PageQueue,
     decode::decode_json,
     error::{Error, Result},
     guard::Pools,
@@ -36,6 +37,7 @@ pub(crate) struct Service<B> {
     pub metrics: Metrics,
     pub proof_throttle: Throttle,
     pub export_throttle: Throttle,
+    pub page_queue: PageQueue,
     genesis: Arc<Genesis>,
     leader_headers: Vec<Option<HeaderValue>>,
     blocking_threads: Arc<Semaphore>,
@@ -54,6 +56,7 @@ impl<B: Backend> Service<B> {
             metrics: Metrics::new(),
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
+            page_queue: PageQueue::new(),
             genesis,
             blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
         }
@@ -152,7 +155,7 @@ impl<B: Backend> Service<B> {
 
     /// Runs a large job on a blocking thread. A full batch takes milliseconds, for which it would
     /// otherwise delay every request that shares its worker thread.
-    async fn run_job<Output: Send + 'static>(
+    pub async fn run_job<Output: Send + 'static>(
         &self,
         item_count: usize,
         job: impl FnOnce() -> Result<Output> + Send + 'static,

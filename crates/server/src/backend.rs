@@ -6,9 +6,10 @@ use std::sync::Arc;
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, Hash, HeaderProof,
-    Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RemoteAccount, ReplicaStatus, Request, SignedStatement, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, FeedPage, Hash,
+    HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RemoteAccount, ReplicaStatus, Request, SignedStatement, StatementCursor, StatementPage,
+    StatementQuery, TransferId, TransferRecord,
 };
 
 /// Serves the HTTP API from a replica.
@@ -83,5 +84,17 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_page(&self, tree: AuditTree, range: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
         self.0.read_page(tree, range)
+    }
+
+    fn read_feed(&self, bank: BankId, after_sequence: u64, limit: usize) -> impl Reply<FeedPage> {
+        self.0.read_feed(bank, after_sequence, limit)
+    }
+
+    fn open_statement(&self, query: StatementQuery) -> impl Reply<StatementCursor> {
+        self.0.open_statement(query)
+    }
+
+    fn read_statement(&self, cursor: StatementCursor, limit: usize) -> impl Reply<StatementPage> {
+        self.0.read_statement(cursor, limit)
     }
 }

@@ -226,6 +226,22 @@ impl Backend for ChainBackend {
             }
         }
     }
+
+    async fn read_feed(&self, _: BankId, _: u64, _: usize) -> Result<FeedPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
+    }
+
+    async fn open_statement(&self, _: StatementQuery) -> Result<StatementCursor, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
+    }
+
+    async fn read_statement(
+        &self,
+        _: StatementCursor,
+        _: usize,
+    ) -> Result<StatementPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
+    }
 }
 
 /// The result of a command.

@@ -3,7 +3,9 @@
 pub(crate) mod accounts;
 pub(crate) mod audit;
 pub(crate) mod checkpoints;
+pub(crate) mod feed;
 pub(crate) mod monitoring;
+pub(crate) mod statements;
 pub(crate) mod supply;
 pub(crate) mod transfers;
 
@@ -44,6 +46,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/accounts/{id}/freeze", post(accounts::freeze_account))
         .route("/v1/accounts/{id}/unfreeze", post(accounts::unfreeze_account))
         .route("/v1/accounts/{id}/close", post(accounts::close_account))
+        .route("/v1/accounts/{id}/statement", get(statements::get_account_statement))
+        .route("/v1/events", get(feed::get_events))
         .route("/v1/issuances", post(supply::issue_money))
         .route("/v1/issuances/batch", post(supply::issue_batch))
         .route("/v1/issuances/bulk", post(supply::issue_bulk))

@@ -9,7 +9,9 @@ use std::{
 
 use tokio::sync::watch;
 use zledger_http::Backend;
-use zledger_types::{encoding::Format, *};
+use zledger_types::{
+    FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
+};
 
 /// The state that a region's replicas share. Tests read and set it directly.
 #[derive(Default)]
@@ -249,6 +251,22 @@ impl Backend for MemoryBackend {
         _: RangeInclusive<u64>,
     ) -> Result<Vec<u8>, ServiceError> {
         Ok(Vec::new())
+    }
+
+    async fn read_feed(&self, _: BankId, _: u64, _: usize) -> Result<FeedPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
+    }
+
+    async fn open_statement(&self, _: StatementQuery) -> Result<StatementCursor, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
+    }
+
+    async fn read_statement(
+        &self,
+        _: StatementCursor,
+        _: usize,
+    ) -> Result<StatementPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend records no activity".into()))
     }
 }
 

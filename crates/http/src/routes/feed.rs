@@ -1,0 +1,140 @@
+//! A bank's event feed.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Extension, extract::State, response::Response};
+use bytes::Bytes;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
+use zledger_api::{self as api, FeedFormat, ProblemCode};
+use zledger_types::{BankId, FeedPage, Principal};
+
+use super::{Caller, Shared};
+use crate::{
+    Backend,
+    access::{Operation, check_role, format_principal},
+    activity::{
+        ChunkSource, FeedCursors, NDJSON_CONTENT_TYPE, append_json_line, stream_chunks,
+        validate_limit,
+    },
+    decode::Query,
+    error::{Error, Result},
+    service::Service,
+};
+
+/// How often a following stream looks for new events.
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A following stream ends after this time, which bounds the life of an abandoned one.
+const FOLLOW_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct FeedQuery {
+    /// The `cursor` of the last event that was processed. Absent or empty for the start.
+    cursor: Option<String>,
+    /// The bank. Defaults to the caller, and is required of the auditor and the operator.
+    bank: Option<u16>,
+    /// The most events in a page, by default 1,000. Only for `format=json`.
+    #[param(minimum = 1, maximum = 8192)]
+    limit: Option<usize>,
+    /// One page, or a stream up to the latest event.
+    #[serde(default)]
+    format: FeedFormat,
+    /// Whether the stream also waits for new events, for one minute. Only for `format=ndjson`.
+    #[serde(default)]
+    follow: bool,
+}
+
+/// Reads, in order and without gaps, what happened to a bank's accounts in this region.
+#[utoipa::path(
+    get, path = "/v1/events", params(FeedQuery),
+    responses((status = OK, description = "The events after the cursor", content(
+        (api::FeedPage = "application/json"), (String = "application/x-ndjson")
+    )))
+)]
+pub(crate) async fn get_events<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    Query(query): Query<FeedQuery>,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadActivity)?;
+    let bank = service.create_validator(principal).resolve_sender(query.bank)?;
+    if matches!(principal, Principal::Bank(own) if own != bank) {
+        let caller = format_principal(principal);
+        let detail = format!("a bank may read only its own feed; the credential is {caller}");
+        return Err(Error::for_field(ProblemCode::Forbidden, "bank", bank, detail));
+    }
+    let is_paged = query.format == FeedFormat::Json;
+    if is_paged && query.follow {
+        return Err(Error::for_invalid_field("follow", true, "only format=ndjson can follow"));
+    }
+    let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
+    let reader = FeedReader {
+        bank,
+        sequence: cursors.decode(query.cursor.as_deref().unwrap_or_default())?,
+        limit: validate_limit(query.limit, is_paged)?,
+        cursors,
+        service,
+        has_more: true,
+        end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
+    };
+    match is_paged {
+        true => reader.render_page().await,
+        false => stream_chunks(NDJSON_CONTENT_TYPE, reader).await,
+    }
+}
+
+struct FeedReader<B> {
+    service: Arc<Service<B>>,
+    bank: BankId,
+    cursors: FeedCursors,
+    /// The sequence number of the last event that was read.
+    sequence: u64,
+    limit: usize,
+    has_more: bool,
+    /// Until then, a stream that has every event waits for more.
+    end_time: Instant,
+}
+
+impl<B: Backend> FeedReader<B> {
+    async fn read_page(&self) -> Result<FeedPage> {
+        let read = self.service.backend.read_feed(self.bank, self.sequence, self.limit);
+        Ok(self.service.page_queue.run_read(read).await?)
+    }
+
+    async fn render_page(self) -> Result<Response> {
+        let FeedPage { entries, has_more } = self.read_page().await?;
+        let Self { service, cursors, sequence, .. } = self;
+        (service.render_reply(entries.len(), move |renderer| {
+            let next_cursor = cursors.encode(sequence + entries.len() as u64);
+            let events = renderer.render_events(entries, sequence, &cursors).collect();
+            Ok(api::FeedPage { events, next_cursor, has_more })
+        }))
+        .await
+    }
+}
+
+impl<B: Backend> ChunkSource for FeedReader<B> {
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        if !self.has_more {
+            if Instant::now() >= self.end_time {
+                return Ok(None);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let FeedPage { entries, has_more } = self.read_page().await?;
+        let (renderer, cursors) = (self.service.renderer.clone(), self.cursors.clone());
+        let (sequence, count) = (self.sequence, entries.len());
+        (self.sequence, self.has_more) = (sequence + count as u64, has_more);
+        (self.service.run_job(count, move || {
+            let mut output = Vec::new();
+            for event in renderer.render_events(entries, sequence, &cursors) {
+                append_json_line(&event, &mut output);
+            }
+            Ok(Some(output.into()))
+        }))
+        .await
+    }
+}

@@ -1,0 +1,165 @@
+//! Account statements.
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::State, response::Response};
+use bytes::Bytes;
+use jiff::Timestamp;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat};
+use zledger_types::{
+    AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
+};
+
+use super::{Caller, Shared};
+use crate::{
+    Backend,
+    access::{Operation, check_role},
+    activity::{
+        ChunkSource, NdjsonEncoder, STREAM_PAGE_ITEMS, decode_statement_cursor, stream_chunks,
+        validate_limit,
+    },
+    decode::{PathParameter, Query},
+    error::{Error, Result},
+    service::Service,
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct StatementParameters {
+    /// The inclusive start of the period. Defaults to the start of the ledger.
+    from: Option<Timestamp>,
+    /// The exclusive end of the period. Defaults to now.
+    to: Option<Timestamp>,
+    /// Lists only the entries in this direction. Open holds count as debits.
+    direction: Option<api::Direction>,
+    /// One page, or a stream of the whole statement.
+    #[serde(default)]
+    format: StatementFormat,
+    /// The most entries and open holds in a page, by default 1,000. Only for `format=json`.
+    #[param(minimum = 1, maximum = 8192)]
+    limit: Option<usize>,
+    /// The `next_cursor` of the previous page, which keeps `from`, `to` and `direction`. Only for
+    /// `format=json`.
+    cursor: Option<String>,
+}
+
+/// Reads the balances, entries and open holds of an account of this region for a period.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}/statement",
+    params(("id" = api::AccountId, Path), StatementParameters),
+    responses((status = OK, description = "The statement", content(
+        (api::StatementPage = "application/json"),
+        (String = "application/x-ndjson"),
+        (String = "text/csv"),
+    )))
+)]
+pub(crate) async fn get_account_statement<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    PathParameter(id): PathParameter,
+    Query(parameters): Query<StatementParameters>,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadActivity)?;
+    let account = service.create_validator(principal).parse_local_account("id", &id)?;
+    let query = parameters.to_query(account)?;
+    let encoder: Option<Box<dyn StatementEncoder>> = match parameters.format {
+        StatementFormat::Json => None,
+        StatementFormat::Ndjson => Some(Box::new(NdjsonEncoder)),
+        StatementFormat::Csv => Some(Box::new(CsvEncoder::default())),
+    };
+    let limit = validate_limit(parameters.limit, encoder.is_none())?;
+    let cursor = match parameters.cursor.as_deref().filter(|text| !text.is_empty()) {
+        None => service.page_queue.run_read(service.backend.open_statement(query)).await?,
+        Some(text) if encoder.is_none() => resume_statement(&service, text, query)?,
+        Some(text) => {
+            return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
+        }
+    };
+    if let Some(encoder) = encoder {
+        let content_type = encoder.get_content_type();
+        let stream = StatementStream { service, rest: Some((cursor, encoder)), is_first: true };
+        return stream_chunks(content_type, stream).await;
+    }
+    let page = read_page(&service, cursor, limit).await?;
+    let item_count = page.entries.len() + page.open_holds.len();
+    service.render_reply(item_count, |renderer| Ok(renderer.render_statement_page(page))).await
+}
+
+impl StatementParameters {
+    fn to_query(&self, account: AccountId) -> Result<StatementQuery> {
+        if let Some((from, to)) = self.from.zip(self.to).filter(|(from, to)| from > to) {
+            return Err(Error::for_invalid_field("from", from, format!("expected at most {to}")));
+        }
+        let direction = self.direction.map(|direction| match direction {
+            api::Direction::Credit => Direction::Credit,
+            api::Direction::Debit => Direction::Debit,
+        });
+        let [from_ms, to_ms] = [self.from, self.to].map(|time| time.map(round_up_to_ms));
+        Ok(StatementQuery { account, from_ms, to_ms, direction })
+    }
+}
+
+/// Block times are whole milliseconds from 1970 on, so the result selects the same blocks.
+fn round_up_to_ms(time: Timestamp) -> u64 {
+    u128::try_from(time.as_nanosecond()).map_or(0, |time_ns| time_ns.div_ceil(1_000_000) as u64)
+}
+
+/// Decodes a cursor, and checks that it agrees with every parameter that was given.
+fn resume_statement<B>(
+    service: &Service<B>,
+    text: &str,
+    given: StatementQuery,
+) -> Result<StatementCursor> {
+    let cursor = decode_statement_cursor(&service.renderer.genesis, text)?;
+    let completed = StatementQuery {
+        account: given.account,
+        from_ms: given.from_ms.or(cursor.query.from_ms),
+        to_ms: given.to_ms.or(cursor.query.to_ms),
+        direction: given.direction.or(cursor.query.direction),
+    };
+    if completed != cursor.query {
+        let detail =
+            "the cursor belongs to a statement with another account, from, to or direction";
+        return Err(Error::for_invalid_field("cursor", text, detail));
+    }
+    Ok(cursor)
+}
+
+async fn read_page<B: Backend>(
+    service: &Service<B>,
+    cursor: StatementCursor,
+    limit: usize,
+) -> Result<StatementPage> {
+    Ok(service.page_queue.run_read(service.backend.read_statement(cursor, limit)).await?)
+}
+
+struct StatementStream<B> {
+    service: Arc<Service<B>>,
+    /// `None` after the last page.
+    rest: Option<(StatementCursor, Box<dyn StatementEncoder>)>,
+    is_first: bool,
+}
+
+impl<B: Backend> ChunkSource for StatementStream<B> {
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let Some((cursor, mut encoder)) = self.rest.take() else { return Ok(None) };
+        let page = read_page(&self.service, cursor, STREAM_PAGE_ITEMS).await?;
+        let (renderer, is_first) =
+            (self.service.renderer.clone(), std::mem::take(&mut self.is_first));
+        let (cursor, item_count) =
+            (page.cursor.clone(), page.entries.len() + page.open_holds.len());
+        let encode_page = move || {
+            let mut output = Vec::new();
+            for line in renderer.render_statement_page(page).into_lines(is_first) {
+                encoder.encode_line(&line, &mut output);
+            }
+            Ok((output, encoder))
+        };
+        let (output, encoder) = self.service.run_job(item_count, encode_page).await?;
+        self.rest = (cursor.section != StatementSection::End).then_some((cursor, encoder));
+        Ok(Some(output.into()))
+    }
+}
