@@ -2,8 +2,10 @@
 
 pub mod account;
 mod checkpoint_file;
+pub mod events;
 mod output;
 pub mod reconcile;
+mod statement;
 pub mod status;
 pub mod transfer;
 

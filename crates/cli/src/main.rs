@@ -35,6 +35,8 @@ enum Command {
     Account(client::account::Arguments),
     /// Send, show and prove transfers
     Transfer(client::transfer::Arguments),
+    /// Print a bank's event feed
+    Events(client::events::Arguments),
     /// Show every replica and link
     Status(client::status::Arguments),
     /// Print the reconciliation report and check its equations
@@ -66,6 +68,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Account(arguments) => client::account::run(arguments),
         Command::Transfer(arguments) => client::transfer::run(arguments),
+        Command::Events(arguments) => client::events::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

@@ -68,7 +68,16 @@ impl Client {
         region: &str,
         route: String,
     ) -> Result<Reply, Error> {
-        let (path, body) = (parse_path(format!("/v1/audit/{route}"))?, Bytes::new());
+        self.send_large_read(region, format!("/v1/audit/{route}")).await
+    }
+
+    /// Reads on the connection of batches, so that the reply delays no single request.
+    pub(crate) async fn send_large_read<Reply: DeserializeOwned>(
+        &self,
+        region: &str,
+        path: String,
+    ) -> Result<Reply, Error> {
+        let (path, body) = (parse_path(path)?, Bytes::new());
         let call = Call { method: Method::GET, path, body, lane: Lane::Batch, is_write: false };
         self.send_call(region, call).await
     }

@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod activity;
 mod audit;
 mod client;
 mod config;
@@ -34,6 +35,7 @@ mod operations;
 mod region;
 mod retry;
 
+pub use activity::{FeedQuery, StatementQuery};
 pub use client::Client;
 pub use config::ClientConfig;
 pub use error::Error;

@@ -254,7 +254,7 @@ fn get_first<Item>(items: &[Item]) -> Result<&Item, Error> {
 }
 
 /// Refuses characters that would make the id address another route.
-fn format_account_path(id: &AccountId) -> Result<String, Error> {
+pub(crate) fn format_account_path(id: &AccountId) -> Result<String, Error> {
     if id.contains(['/', '?', '#', '%']) {
         return Err(Error::InvalidArgument(format!("account id {id:?} is not REGION:BANK:NUMBER")));
     }

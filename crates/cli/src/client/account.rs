@@ -12,7 +12,7 @@ use super::{
     Options,
     checkpoint_file::CheckpointFile,
     output::{format_fields, print_document, print_outcome},
-    run_to_completion,
+    run_to_completion, statement,
 };
 
 #[derive(Args)]
@@ -34,6 +34,8 @@ enum Command {
     },
     /// Show an account's status and balances
     Show(ShowArguments),
+    /// Print an account's entries and balances for a period
+    Statement(statement::Arguments),
     /// Block new debits and credits
     Freeze(StatusArguments),
     /// Allow debits and credits again
@@ -90,6 +92,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 print_outcome(options.json, &client.open_account(&request).await?)
             }
             Command::Show(arguments) => show_account(&options, arguments).await,
+            Command::Statement(arguments) => statement::print_statement(&options, arguments).await,
             Command::Freeze(target) => change_status(&options, target, AccountAction::Freeze).await,
             Command::Unfreeze(target) => {
                 change_status(&options, target, AccountAction::Unfreeze).await

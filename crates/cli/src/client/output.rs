@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
+    ops::ControlFlow,
 };
 
 use anyhow::{Result, bail};
@@ -12,9 +13,14 @@ use zledger_client::api::{Outcome, OutcomeStatus, Position, Reason};
 /// Prints `document` if `json` is set, and `text` otherwise.
 pub fn print_document(json: bool, document: &impl Serialize, text: &str) -> Result<()> {
     let output = if json { &serde_json::to_string_pretty(document)? } else { text.trim_end() };
-    match writeln!(io::stdout(), "{output}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
+    write_output(format!("{output}\n").as_bytes()).map(drop)
+}
+
+/// Writes `bytes` to stdout, and breaks if its reader is gone.
+pub fn write_output(bytes: &[u8]) -> Result<ControlFlow<()>> {
+    match io::stdout().write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
+        result => Ok(ControlFlow::Continue(result?)),
     }
 }
 

@@ -1,0 +1,73 @@
+//! Feeds and statements. They are read in pages, so a failover loses and repeats nothing.
+
+use std::fmt::Display;
+
+use jiff::Timestamp;
+use zledger_api::{AccountId, Direction, FeedPage, StatementPage};
+
+use crate::{Client, Error, operations::format_account_path};
+
+/// Selects a page of a feed. The default is the start of the caller's own feed.
+#[derive(Clone, Debug, Default)]
+pub struct FeedQuery {
+    /// The `cursor` of the last processed event, or the `next_cursor` of the last processed page.
+    pub cursor: Option<String>,
+    /// The bank, which the auditor and the operator must name.
+    pub bank: Option<u16>,
+    /// The most events in the page, from 1 to 8,192.
+    pub limit: Option<usize>,
+}
+
+/// Selects a page of a statement. The default is the first page of the account's whole history.
+#[derive(Clone, Debug, Default)]
+pub struct StatementQuery {
+    /// The inclusive start of the period.
+    pub from: Option<Timestamp>,
+    /// The exclusive end of the period.
+    pub to: Option<Timestamp>,
+    /// Lists only the entries in this direction.
+    pub direction: Option<Direction>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+    /// The most entries and open holds in the page, from 1 to 8,192.
+    pub limit: Option<usize>,
+}
+
+/// What happened to a bank's accounts.
+impl Client {
+    /// Reads the next events of a bank's accounts in `region`.
+    pub async fn get_events(&self, region: &str, query: &FeedQuery) -> Result<FeedPage, Error> {
+        let parameters = format_query([
+            ("cursor", format_value(&query.cursor)),
+            ("bank", format_value(&query.bank)),
+            ("limit", format_value(&query.limit)),
+        ]);
+        self.send_large_read(region, format!("/v1/events?{parameters}")).await
+    }
+
+    /// Reads one page of a statement from the account's region.
+    pub async fn get_account_statement(
+        &self,
+        id: &AccountId,
+        query: &StatementQuery,
+    ) -> Result<StatementPage, Error> {
+        let parameters = format_query([
+            ("from", format_value(&query.from)),
+            ("to", format_value(&query.to)),
+            ("direction", format_value(&query.direction)),
+            ("cursor", format_value(&query.cursor)),
+            ("limit", format_value(&query.limit)),
+        ]);
+        let path = format!("{}/statement?{parameters}", format_account_path(id)?);
+        self.send_large_read(id.get_region(), path).await
+    }
+}
+
+fn format_value(value: &Option<impl Display>) -> Option<String> {
+    value.as_ref().map(ToString::to_string)
+}
+
+fn format_query<const N: usize>(parameters: [(&str, Option<String>); N]) -> String {
+    let pairs = parameters.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
+}
