@@ -99,11 +99,15 @@ pub fn parse_scalars((selector, edits): (u8, Edits)) {
     }
 }
 
-fn edit_evidence<T: Format + DeserializeOwned>(field: &Value, edits: &Edits) -> Option<T> {
+pub fn edit_evidence<T: Format + DeserializeOwned>(field: &Value, edits: &Edits) -> Option<T> {
     T::decode(&edits.apply(&BASE64_STANDARD.decode(field.as_str().unwrap()).unwrap())).ok()
 }
 
-fn edit_document<T: DeserializeOwned>(document: &Value, part: Part, edits: &Edits) -> Option<T> {
+pub fn edit_document<T: DeserializeOwned>(
+    document: &Value,
+    part: Part,
+    edits: &Edits,
+) -> Option<T> {
     let text = document.to_string().into_bytes();
     serde_json::from_slice(&if part == Part::Outer { edits.apply(&text) } else { text }).ok()
 }

@@ -6,6 +6,7 @@
 //!
 //! `fuzz/run` drives a target with libFuzzer, and this crate's tests drive all with seeded inputs.
 
+mod audit;
 mod cluster;
 mod disk_edit;
 mod documents;
@@ -36,6 +37,7 @@ macro_rules! define_targets {
 
 define_targets! {
     log => storage::read_log,
+    log_salvage => storage::salvage_log,
     derived_files => storage::read_derived_files,
     index => storage::read_index,
     snapshot_file => storage::read_snapshot_file,
@@ -45,11 +47,15 @@ define_targets! {
     blocks => formats::execute_blocks,
     formats => formats::decode_formats,
     wan_framing => messages::reassemble_segments,
+    wan_hello => messages::decode_hello,
+    peer_frames => messages::read_peer_frames,
     wan_messages => messages::inject_wan_messages,
     peer_messages => messages::inject_peer_messages,
     http => documents::send_http_request,
     proofs => documents::verify_proof,
     receipts => documents::verify_receipts,
+    evidence => audit::verify_evidence,
+    audit_export => audit::replay_edited_export,
     scalars => documents::parse_scalars,
 }
 

@@ -113,3 +113,25 @@ fn sign_head(mut message: Vec<u8>, signer: &Signer) -> Vec<u8> {
     }
     message
 }
+
+/// A hello has one length, and one encoding.
+pub fn decode_hello(edits: Edits) {
+    let original: Vec<u8> = (0..24).collect();
+    let bytes = edits.apply(&original);
+    let expected = (bytes.len() == original.len()).then(|| bytes.clone());
+    assert_eq!(zledger_wan::reencode_hello(&bytes), expected);
+}
+
+/// The frames that are read must encode to a prefix of the stream.
+pub fn read_peer_frames((lengths, edits): ([u8; 3], Edits)) {
+    let encode_frame = |frame: &[u8]| [&(frame.len() as u32).to_le_bytes(), frame].concat();
+    let original = lengths.map(|length| encode_frame(&vec![length; usize::from(length % 8)]));
+    let bytes = edits.apply(&original.concat());
+    let (mut stream, mut frame, mut consumed) = (&bytes[..], Vec::new(), Vec::new());
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+        while zledger_server::read_frame(&mut stream, &mut frame).await.is_ok() {
+            consumed.extend(encode_frame(&frame));
+        }
+    });
+    assert!(bytes.starts_with(&consumed));
+}

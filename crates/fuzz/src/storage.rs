@@ -8,8 +8,8 @@ use zledger_merkle::{hash_leaf, prove_inclusion};
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_replica::{Ports, Replica};
 use zledger_storage::{
-    ArrayFile, Disk, Index, IndexOptions, Log, LogOptions, LogWriter, MemoryDisk, RecordFile,
-    SnapshotReader, SnapshotWriter, TreeFile,
+    ArrayFile, Disk, Index, IndexOptions, Log, LogOptions, LogRepair, LogWriter, MemoryDisk,
+    RecordFile, RepairStep, Salvage, SnapshotReader, SnapshotWriter, TreeFile,
 };
 use zledger_types::{AccountId, BankId, RegionId};
 
@@ -35,19 +35,22 @@ fn append_entry(writer: &mut LogWriter, index: u64, term: u64) -> io::Result<()>
     writer.sync()
 }
 
+static LOG_DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
+    create_disk(|disk| {
+        Log::format(&disk)?;
+        let (mut writer, _) = Log::open(disk, get_log_options())?;
+        // The second term replaces a suffix.
+        let positions = (1..9).map(|index| (index, 1)).chain((6..14).map(|index| (index, 2)));
+        positions.into_iter().try_for_each(|(index, term)| append_entry(&mut writer, index, term))
+    })
+});
+
 pub fn read_log(edits: DiskEdits) {
-    static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
-        create_disk(|disk| {
-            Log::format(&disk)?;
-            let (mut writer, _) = Log::open(disk, get_log_options())?;
-            // The second term replaces a suffix.
-            let positions = (1..9).map(|index| (index, 1)).chain((6..14).map(|index| (index, 2)));
-            positions
-                .into_iter()
-                .try_for_each(|(index, term)| append_entry(&mut writer, index, term))
-        })
-    });
-    let Ok((mut writer, reader)) = Log::open(edits.apply(&DISK, ""), get_log_options()) else {
+    use_log(edits.apply(&LOG_DISK, ""));
+}
+
+fn use_log(disk: Arc<dyn Disk>) {
+    let Ok((mut writer, reader)) = Log::open(disk, get_log_options()) else {
         return;
     };
     let last_index = reader.get_last_index();
@@ -57,6 +60,24 @@ pub fn read_log(edits: DiskEdits) {
         _ = reader.get_term(index);
     }
     _ = append_entry(&mut writer, last_index + 1, 3);
+}
+
+/// A repair trusts checksums, so reads of the repaired log can still fail on a forged one.
+pub fn salvage_log(edits: DiskEdits) {
+    let disk = edits.apply(&LOG_DISK, "");
+    let repair_log = || {
+        let salvage = Salvage::scan(disk.clone())?;
+        for index in (1..16).chain([salvage.get_last_index()]) {
+            let entries = salvage.read_entries(index..u64::MAX, 1000).unwrap_or_default();
+            assert!(entries.iter().zip(index..).all(|(entry, expected)| entry.index == expected));
+        }
+        let mut repair = LogRepair::begin(salvage, get_log_options())?;
+        while repair.run_step()? == RepairStep::Copied {}
+        repair.finish()
+    };
+    if repair_log().is_ok() {
+        use_log(disk);
+    }
 }
 
 pub fn read_derived_files(edits: DiskEdits) {

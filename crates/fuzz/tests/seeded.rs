@@ -36,6 +36,7 @@ macro_rules! define_tests {
 
 define_tests! {
     log: 10_000,
+    log_salvage: 5000,
     derived_files: 10_000,
     index: 25_000,
     snapshot_file: 5000,
@@ -45,10 +46,14 @@ define_tests! {
     blocks: 2000,
     formats: 20_000,
     wan_framing: 5000,
+    wan_hello: 2000,
+    peer_frames: 2000,
     wan_messages: 100,
     peer_messages: 60,
     http: 4000,
     proofs: 5000,
     receipts: 3000,
+    evidence: 3000,
+    audit_export: 300,
     scalars: 20_000,
 }

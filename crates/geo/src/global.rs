@@ -74,7 +74,12 @@ impl<S: GatewayStore> GlobalMember<S> {
         let GlobalState { term, vote, write_count, ref uncommitted, .. } = view.global;
         let commit_index = view.global.get_checkpoint_number();
         let recovered = Recovered {
-            hard_state: HardState { term, vote: vote.map(|region| region.0), commit_index, configuration_index: 0 },
+            hard_state: HardState {
+                term,
+                vote: vote.map(|region| region.0),
+                commit_index,
+                configuration_index: 0,
+            },
             last_index: commit_index + uncommitted.len() as u64,
             applied_index: commit_index,
         };

@@ -30,6 +30,7 @@ pub use crate::attestation::attest_disk;
 pub use crate::backend::ServiceBackend;
 use crate::marker::MarkerFile;
 use crate::peers::PeerNetwork;
+pub use crate::peers::read_frame;
 use crate::ports::ServerPorts;
 use crate::threads::Failure;
 

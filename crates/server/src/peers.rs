@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,20 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An encoded message.
 type Frame = Queued<Vec<u8>>;
+
+/// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
+#[doc(hidden)]
+pub async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    frame: &mut Vec<u8>,
+) -> io::Result<()> {
+    let length = stream.read_u32_le().await? as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
+    }
+    frame.resize(length, 0);
+    stream.read_exact(frame).await.map(drop)
+}
 
 /// The messages for one peer.
 pub(crate) struct PeerQueue {
@@ -195,17 +209,10 @@ impl Acceptor {
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
         let result: io::Result<Infallible> = async {
             loop {
-                let length = stream.read_u32_le().await? as usize;
-                if length > MAX_FRAME_BYTES {
-                    return Err(io::Error::other(format!(
-                        "a frame of {length} bytes is too large"
-                    )));
-                }
-                frame.resize(length, 0);
-                stream.read_exact(&mut frame).await?;
+                read_frame(&mut stream, &mut frame).await?;
                 match PeerMessage::decode(&frame)?.into_input(replica) {
                     input @ Effect::Node(_) => {
-                        let charge = self.budgets[usize::from(replica)].charge(length).await;
+                        let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;
                         ports.send_charged(input, Some(charge));
                     }
                     // Waiting for another actor would delay the consensus messages behind this one.

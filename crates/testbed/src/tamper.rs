@@ -269,7 +269,8 @@ mod tests {
 
     use super::*;
 
-    const HARD_STATE: HardState = HardState { term: 2, vote: Some(1), commit_index: 3, configuration_index: 0 };
+    const HARD_STATE: HardState =
+        HardState { term: 2, vote: Some(1), commit_index: 3, configuration_index: 0 };
 
     /// Creates a log with an empty entry, then blocks with transfers 1 and 2, 3, and uncommitted 4.
     fn create_log(directory: &Path) {

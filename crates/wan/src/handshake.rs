@@ -4,7 +4,7 @@
 //! region index is the *selector*. On every attempt, the other end sends a [`Hello`]. The selector
 //! answers with its own on the attempt that it adopts, and closes the rest.
 
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 use quinn::{RecvStream, SendStream};
 
 use crate::connections::Connections;
@@ -26,22 +26,31 @@ impl Hello {
     const ENCODED_BYTES: usize = 24;
 
     pub async fn write(self, mut stream: SendStream) -> Result<(), SessionError> {
-        let mut bytes = Vec::with_capacity(Self::ENCODED_BYTES);
-        for field in [self.term, self.epoch, self.minimum_term] {
-            bytes.put_u64(field);
-        }
-        stream.write_all(&bytes).await?;
+        stream.write_all(&self.encode()).await?;
         Ok(stream.finish()?)
     }
 
     async fn read(mut stream: RecvStream) -> Result<Self, SessionError> {
-        let bytes = stream.read_to_end(Self::ENCODED_BYTES).await?;
+        Self::decode(&stream.read_to_end(Self::ENCODED_BYTES).await?)
+    }
+
+    fn encode(self) -> Vec<u8> {
+        [self.term, self.epoch, self.minimum_term].map(u64::to_be_bytes).concat()
+    }
+
+    fn decode(mut bytes: &[u8]) -> Result<Self, SessionError> {
         if bytes.len() != Self::ENCODED_BYTES {
             return Err(SessionError::Protocol(format!("a hello has {} bytes", bytes.len())));
         }
-        let mut bytes = bytes.as_slice();
         Ok(Self { term: bytes.get_u64(), epoch: bytes.get_u64(), minimum_term: bytes.get_u64() })
     }
+}
+
+/// Decodes a hello and encodes it again, or returns `None` if a session would refuse it. Fuzzers
+/// use it to reach the parser without QUIC.
+#[doc(hidden)]
+pub fn reencode_hello(bytes: &[u8]) -> Option<Vec<u8>> {
+    Hello::decode(bytes).ok().map(Hello::encode)
 }
 
 /// An attempt whose remote end has sent its [`Hello`].

@@ -42,6 +42,7 @@ use tokio::sync::{mpsc, watch};
 
 pub use config::{Identify, PeerRegion, PeerReplica, WanConfig};
 pub use error::StartError;
+pub use handshake::reencode_hello;
 pub use lane::{Lane, MAX_MESSAGE_BYTES, reassemble_messages};
 use link::{Link, LinkHandle};
 
