@@ -93,6 +93,25 @@ type request struct {
 			Amount  amount
 		}
 	}
+	Administer *struct {
+		ID       [16]byte
+		Operator [32]byte
+		Action   adminAction
+	}
+}
+
+type adminAction struct {
+	enum
+	SetLinkSettings *struct {
+		SilenceTimeoutMs, EnterRttMs, RttWindowMs, LeaveRttMs, HoldDownMs           uint64
+		HoldDownFactor, MaxHoldDownMs, RelapseDecayMs, FlushAgeMs, MaxBufferedCount uint64
+	}
+	LimitDrain *struct {
+		Source             *region
+		TransfersPerSecond uint32
+		DurationMs         uint64
+	}
+	ResumeDrain *struct{ Source *region }
 }
 
 type transfer struct {

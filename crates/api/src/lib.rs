@@ -6,6 +6,7 @@
 
 mod account;
 mod account_statement;
+mod admin;
 mod audit;
 mod batch;
 mod checkpoint;
@@ -22,6 +23,7 @@ pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, Sta
 pub use account_statement::{Direction, OpenHold, StatementEncoder, StatementEntry};
 pub use account_statement::{StatementFormat, StatementLine, StatementPage};
 pub use account_statement::{StatementSummary, StatementTotals};
+pub use admin::*;
 pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
 pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
 pub use batch::{AccountLookup, TransferLookup};

@@ -67,6 +67,8 @@ pub enum Reason {
     AccountNotEmpty,
     /// The issuance would exceed the region's supply cap for the currency.
     SupplyCapExceeded,
+    /// An administration command has a value that is out of range.
+    InvalidCommand,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

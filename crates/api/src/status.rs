@@ -102,6 +102,8 @@ pub struct Link {
     pub oldest_held_age_ms: Option<u64>,
     /// How many times the link has entered `autonomous`.
     pub autonomous_entries: u64,
+    /// The operator's limit on incoming transfers, if one is in force.
+    pub drain_limit: Option<crate::DrainLimit>,
 }
 
 /// The mode of a link. It gates the sending of new holds, and never affects a balance.

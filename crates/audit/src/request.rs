@@ -27,6 +27,9 @@ pub struct Content {
     reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     deadline: Option<Timestamp>,
+    /// The id of the credential that sent an administration command.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operator: Option<String>,
 }
 
 impl Content {
@@ -45,6 +48,7 @@ impl fmt::Display for Content {
             ("for ", self.account.as_deref()),
             ("from ", self.debit_account.as_deref()),
             ("to ", self.credit_account.as_deref()),
+            ("by ", self.operator.as_deref()),
         ];
         (parts.into_iter().filter_map(|(prefix, value)| Some((prefix, value?))))
             .try_for_each(|(prefix, value)| write!(formatter, " {prefix}{value}"))
@@ -91,6 +95,11 @@ pub fn describe_request(
         }
         Request::Issue(change) => describe_supply("issuance", change),
         Request::Redeem(change) => describe_supply("redemption", change),
+        Request::Administer(request) => {
+            let content =
+                Content { operator: Some(request.operator.to_string()), ..Content::default() };
+            Ok((request.action.get_name(), request.id.to_string(), content))
+        }
         Request::IssueBulk(issuance) => {
             let total: u128 = issuance.items.iter().map(|&(_, amount)| u128::from(amount)).sum();
             let content = Content::from_amount(issuance.currency, total);

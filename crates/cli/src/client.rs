@@ -1,6 +1,7 @@
 //! The commands that call the HTTP API, and the options that they share.
 
 pub mod account;
+pub mod admin;
 mod checkpoint_file;
 pub mod events;
 mod output;

@@ -41,6 +41,8 @@ enum Command {
     Status(client::status::Arguments),
     /// Print the reconciliation report and check its equations
     Reconcile(client::reconcile::Arguments),
+    /// Change settings, credentials and members, with each change recorded in the chain
+    Admin(client::admin::Arguments),
     /// Verify proofs and receipts, watch the chains, and export and replay the history
     Audit(audit::Arguments),
     /// Run a local cluster and inject faults into it
@@ -71,6 +73,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Events(arguments) => client::events::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
+        Command::Admin(arguments) => client::admin::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),

@@ -26,6 +26,7 @@
 //! ```
 
 mod activity;
+mod admin;
 mod audit;
 mod client;
 mod config;

@@ -174,6 +174,7 @@ impl ServerConfig {
                 self.runtime_directory.display()
             ));
         }
+        self.link.validate().map_err(|error| format!("link.{error}"))?;
         let mut names = BTreeSet::from([&self.region]);
         for remote in &self.remote_regions {
             if !names.insert(&remote.name) {

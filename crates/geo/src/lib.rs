@@ -31,6 +31,7 @@ mod restart_limiter;
 mod routing;
 mod store;
 mod stream;
+mod throttle;
 
 pub use gateway::{Gateway, GatewayConfig, MAX_ROUTED_BYTES};
 pub use output::GatewayOutput;

@@ -58,6 +58,10 @@ impl LinkMonitor {
         }
     }
 
+    pub fn set_settings(&mut self, settings: LinkSettings) {
+        self.settings = settings;
+    }
+
     /// Returns the median round trip, unless the link is silent.
     pub fn get_rtt_ms(&self) -> Option<u64> {
         (!self.samples.is_empty()).then_some(self.median_rtt_ms)

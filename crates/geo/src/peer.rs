@@ -18,6 +18,7 @@ use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status}
 use crate::output::Outputs;
 use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
+use crate::throttle::DrainThrottle;
 
 /// The interval between statuses while the report does not change.
 const MAX_STATUS_INTERVAL_MS: u64 = 250;
@@ -33,6 +34,7 @@ pub(crate) struct Peer {
     pub link: LinkMonitor,
     holds: StreamReceiver,
     outcomes: StreamReceiver,
+    throttle: DrainThrottle,
     /// A flush's target count, and the size of the smallest known tree of holds that covers it.
     flush_extent: (u64, u64),
     session: Option<Session>,
@@ -76,6 +78,7 @@ impl Peer {
             link: LinkMonitor::new(settings, view.link, now),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
+            throttle: DrainThrottle::default(),
             flush_extent: (0, 0),
             session: None,
         }
@@ -143,6 +146,10 @@ impl Peer {
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) {
+        if let Some(settings) = view.administration.link {
+            self.link.set_settings(settings);
+        }
+        let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
         let view = &view.peers[self.id.index()];
         if let Some(state) = self.link.poll_state(now, view) {
             tracing::info!(peer = %self.id, ?state, "link state changed");
@@ -152,7 +159,8 @@ impl Peer {
         let own_head = cut.get_head(self.region);
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         self.outcomes.poll_deliveries(now, view, sealed_count, heads, outputs);
-        self.holds.poll_deliveries(now, view, u64::MAX, heads, outputs);
+        let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
+        self.holds.poll_deliveries(now, view, max_sequence, heads, outputs);
     }
 
     /// Sends this region's head in `cut`.

@@ -16,6 +16,8 @@ pub(crate) enum Operation {
     ReadTransfer,
     ReadActivity,
     ExportBlocks,
+    Administer,
+    ReadSettings,
 }
 
 /// Checks the role alone. A bank is further limited by [`can_access_account`] and
@@ -38,6 +40,11 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ReadActivity => (
             principal != Treasury,
             "only a bank, the operator or the auditor may read a feed or a statement",
+        ),
+        Operation::Administer => (principal == Operator, "only the operator may administer"),
+        Operation::ReadSettings => (
+            matches!(principal, Operator | Auditor),
+            "only the operator or the auditor may read the settings",
         ),
         Operation::ReadTransfer => {
             (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")

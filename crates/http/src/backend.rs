@@ -3,10 +3,10 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, FeedPage, Hash,
-    HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
+    FeedPage, Hash, HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof,
+    Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
+    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -21,6 +21,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;
+
+    /// Returns the replicated settings as far as this replica has executed. It is cheap enough to
+    /// call for every request.
+    fn get_administration(&self) -> Arc<Administration>;
+
+    /// Reads the region's settings, linearizably.
+    fn read_settings(&self) -> impl Reply<RegionSettings>;
 
     /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order.
     fn submit(&self, requests: Vec<Request>, mode: ReceiptMode) -> impl Reply<Acknowledgement>;

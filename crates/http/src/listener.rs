@@ -17,7 +17,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use zledger_types::{Genesis, Principal};
+use zledger_types::{CredentialId, Genesis, Principal};
 
 use crate::{Backend, admission::FairPool, guard, routes, service::Service};
 
@@ -75,7 +75,8 @@ pub async fn serve(listener: TcpListener, options: ServeOptions, backend: Arc<im
     }
 }
 
-/// Returns the API without its transport. A request must have a [`Principal`] as an extension.
+/// Returns the API without its transport. A request must have a [`Principal`] and a
+/// [`CredentialId`] as extensions.
 pub fn create_router(
     backend: Arc<impl Backend>,
     genesis: Arc<Genesis>,
@@ -103,17 +104,24 @@ impl Acceptor {
         drop(handshake);
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let principal = certificate.and_then(|certificate| (self.identify)(certificate));
+        let credential = certificate.and_then(read_credential_id);
         let permit = self.connections.try_acquire(principal, 1);
         let _permit = permit.ok_or("the credential has too many open connections")?;
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request| {
-            if let Some(principal) = principal {
+            if let Some((principal, credential)) = principal.zip(credential) {
                 request.extensions_mut().insert(principal);
+                request.extensions_mut().insert(credential);
             }
             router.call(request)
         });
         self.http.serve_connection(TokioIo::new(stream), service).await
     }
+}
+
+fn read_credential_id(certificate: &CertificateDer) -> Option<CredentialId> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    Some(CredentialId::from_public_key(&certificate.subject_public_key_info()))
 }
 
 fn configure_http() -> Builder<TokioExecutor> {

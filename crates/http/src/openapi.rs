@@ -7,7 +7,7 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, audit, checkpoints, feed, monitoring, statements, supply, transfers,
+    accounts, admin, audit, checkpoints, feed, monitoring, statements, supply, transfers,
 };
 
 #[derive(OpenApi)]
@@ -45,6 +45,8 @@ use crate::routes::{
         audit::get_consistency,
         audit::export_checkpoints,
         audit::export_blocks,
+        admin::send_command,
+        admin::get_settings,
         monitoring::get_status,
         monitoring::get_metrics,
         monitoring::check_health,

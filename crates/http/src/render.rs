@@ -312,6 +312,7 @@ fn render_link(link: &LinkStatus) -> api::Link {
         received_count: link.received_count,
         oldest_held_age_ms: link.oldest_held_age_ms,
         autonomous_entries: link.state.autonomous_entries,
+        drain_limit: link.drain_limit.map(crate::routes::admin::render_drain_limit),
     }
 }
 
@@ -334,5 +335,6 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::DeadlineExpired => api::Reason::DeadlineExpired,
         Reason::AccountNotEmpty => api::Reason::AccountNotEmpty,
         Reason::SupplyCapExceeded => api::Reason::SupplyCapExceeded,
+        Reason::InvalidCommand => api::Reason::InvalidCommand,
     }
 }

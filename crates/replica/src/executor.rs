@@ -71,7 +71,9 @@ impl Executor {
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
-        let changes_view = block.is_sealed || !block.commands.is_empty();
+        let changes_view = block.is_sealed
+            || !block.commands.is_empty()
+            || self.ledger.administration().changed_height == entry.index;
         let block = ExecutedBlock::new(block, BlockRecord { header, results }, Some(tree));
         self.weight_since_snapshot += block.get_weight() as u64;
         let history = &self.context.history;

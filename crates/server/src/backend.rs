@@ -6,10 +6,10 @@ use std::sync::Arc;
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AuditTree, BankId, CertifiedHead, FeedPage, Hash,
-    HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RemoteAccount, ReplicaStatus, Request, SignedStatement, StatementCursor, StatementPage,
-    StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
+    FeedPage, Hash, HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof,
+    Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request, SignedStatement,
+    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// Serves the HTTP API from a replica.
@@ -22,6 +22,14 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn get_leader(&self) -> Option<u8> {
         self.0.get_leader()
+    }
+
+    fn get_administration(&self) -> Arc<Administration> {
+        self.0.get_administration()
+    }
+
+    fn read_settings(&self) -> impl Reply<RegionSettings> {
+        self.0.read_settings()
     }
 
     fn submit(&self, requests: Vec<Request>, mode: ReceiptMode) -> impl Reply<Acknowledgement> {

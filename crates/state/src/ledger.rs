@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Account, AccountChanges, AccountId, Block, BlockHeader, Checkpoint, Command, Genesis, Hash,
-    Head, Outcome, Reason, RegionId, RegionView, Request, Transfer,
+    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
+    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
+    Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -104,7 +105,13 @@ impl Ledger {
             foreign_heads: self.relations.foreign_heads.clone(),
             global: self.relations.global.clone(),
             readable_checkpoint: self.relations.readable_checkpoint,
+            administration: self.relations.administration.clone(),
         }
+    }
+
+    /// The settings that operators have changed.
+    pub fn administration(&self) -> &Arc<Administration> {
+        &self.relations.administration
     }
 
     /// Returns, for each region, the index of the first hold parcel that is still needed.
@@ -172,8 +179,21 @@ impl Ledger {
             }
             Request::Redeem(change) => books.redeem(change),
             Request::IssueBulk(issuance) => books.issue(issuance.currency, &issuance.items),
+            Request::Administer(request) => self.administer(request),
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+    }
+
+    fn administer(&mut self, request: &AdminRequest) -> Result<(), Reason> {
+        let context = AdminContext {
+            genesis: &self.genesis,
+            region: self.relations.region,
+            height: self.height() + 1,
+            time_ms: self.chain.time_ms,
+        };
+        let administration = &mut self.relations.administration;
+        *administration = Arc::new(administration.apply(context, request)?);
+        Ok(())
     }
 
     fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState, RegionId,
+    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
+    RegionId,
 };
 
 use crate::channel::Channel;
@@ -21,6 +22,7 @@ pub(crate) struct Relations {
     pub global: GlobalState,
     pub checkpoint_tree: Frontier,
     pub readable_checkpoint: u64,
+    pub administration: Arc<Administration>,
 }
 
 impl Relations {
@@ -32,6 +34,7 @@ impl Relations {
             global: GlobalState::default(),
             checkpoint_tree: Frontier::default(),
             readable_checkpoint: 0,
+            administration: Arc::default(),
         }
     }
 

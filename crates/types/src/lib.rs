@@ -8,6 +8,7 @@
 
 mod account;
 mod activity;
+mod admin;
 mod alarm;
 mod audit;
 mod block;
@@ -32,6 +33,7 @@ mod view;
 
 pub use account::*;
 pub use activity::*;
+pub use admin::*;
 pub use alarm::*;
 pub use audit::*;
 pub use block::*;

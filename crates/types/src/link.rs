@@ -67,6 +67,44 @@ pub struct LinkSettings {
     pub max_buffered_count: u64,
 }
 
+/// A field of [`LinkSettings`] that is out of range.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{field} is {value}; {requirement}")]
+pub struct LinkSettingError {
+    /// The field's name.
+    pub field: &'static str,
+    /// Its value.
+    pub value: u64,
+    /// The values that it may have.
+    pub requirement: String,
+}
+
+impl LinkSettings {
+    /// Refuses values with which a link would lose its hysteresis, or a timer could overflow.
+    pub fn validate(&self) -> Result<(), LinkSettingError> {
+        const DAY_MS: u64 = 24 * 3600 * 1000;
+        let ranges = [
+            ("silence_timeout_ms", self.silence_timeout_ms, 100..=DAY_MS),
+            ("enter_rtt_ms", self.enter_rtt_ms, 1..=DAY_MS),
+            ("rtt_window_ms", self.rtt_window_ms, 100..=DAY_MS),
+            ("leave_rtt_ms", self.leave_rtt_ms, 1..=self.enter_rtt_ms),
+            ("hold_down_ms", self.hold_down_ms, 0..=DAY_MS),
+            ("hold_down_factor", self.hold_down_factor, 1..=1000),
+            ("max_hold_down_ms", self.max_hold_down_ms, self.hold_down_ms..=DAY_MS),
+            ("relapse_decay_ms", self.relapse_decay_ms, 1..=DAY_MS),
+            ("flush_age_ms", self.flush_age_ms, 1..=DAY_MS),
+            ("max_buffered_count", self.max_buffered_count, 1..=u64::MAX),
+        ];
+        match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
+            None => Ok(()),
+            Some((field, value, range)) => {
+                let requirement = format!("expected {} to {}", range.start(), range.end());
+                Err(LinkSettingError { field, value, requirement })
+            }
+        }
+    }
+}
+
 impl Default for LinkSettings {
     fn default() -> Self {
         Self {

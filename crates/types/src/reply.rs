@@ -148,6 +148,8 @@ pub struct LinkStatus {
     pub received_count: u64,
     /// The age of the oldest unresolved hold.
     pub oldest_held_age_ms: Option<u64>,
+    /// The operator's limit on the transfers from the region.
+    pub drain_limit: Option<crate::DrainLimit>,
 }
 
 /// The reason why a replica gives no answer.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, BankId, Currency, RequestKey, TransferId};
+use crate::{AccountId, AdminRequest, Amount, BankId, Currency, RequestKey, TransferId};
 
 /// The largest number of items in one batch or bulk issuance.
 pub const MAX_BATCH_SIZE: usize = 8192;
@@ -24,6 +24,8 @@ pub enum Request {
     Redeem(SupplyChange),
     /// Creates money in many accounts, in all of them or in none.
     IssueBulk(BulkIssuance),
+    /// Changes the region's settings.
+    Administer(Box<AdminRequest>),
 }
 
 impl Request {
@@ -39,7 +41,21 @@ impl Request {
             Self::ChangeAccount(change) => {
                 Some(RequestKey { bank: self.get_sender(), id: change.id })
             }
+            Self::Administer(request) => {
+                Some(RequestKey { bank: BankId::TREASURY, id: request.id })
+            }
             Self::OpenAccount(..) => None,
+        }
+    }
+
+    /// Returns whether this is a resend of `recorded`. The operator's credential is not compared,
+    /// so that a command can be resent after a rotation.
+    pub fn is_resend_of(&self, recorded: &Self) -> bool {
+        match (self, recorded) {
+            (Self::Administer(new), Self::Administer(old)) => {
+                (new.id, &new.action) == (old.id, &old.action)
+            }
+            _ => self == recorded,
         }
     }
 
@@ -51,9 +67,11 @@ impl Request {
             | Self::ChangeAccount(StatusChange { account, is_by_operator: false, .. }) => {
                 account.bank()
             }
-            Self::ChangeAccount(_) | Self::Issue(_) | Self::Redeem(_) | Self::IssueBulk(_) => {
-                BankId::TREASURY
-            }
+            Self::ChangeAccount(_)
+            | Self::Issue(_)
+            | Self::Redeem(_)
+            | Self::IssueBulk(_)
+            | Self::Administer(_) => BankId::TREASURY,
         }
     }
 
@@ -175,6 +193,8 @@ pub enum Reason {
     AccountNotEmpty,
     /// The issuance would take the region's net issuance above [`Amount::MAX`].
     SupplyCapExceeded,
+    /// An administration command has a value that is out of range.
+    InvalidCommand,
 }
 
 impl Reason {
@@ -189,6 +209,7 @@ impl Reason {
             Self::DeadlineExpired => "deadline_expired",
             Self::AccountNotEmpty => "account_not_empty",
             Self::SupplyCapExceeded => "supply_cap_exceeded",
+            Self::InvalidCommand => "invalid_command",
         }
     }
 }

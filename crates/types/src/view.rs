@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, CertifiedHead, Checkpoint, Cut, GlobalEntry, LinkState, RegionId};
+use crate::{
+    Administration, Alarm, CertifiedHead, Checkpoint, Cut, GlobalEntry, LinkState, RegionId,
+};
 
 /// A copy of the cross-region state after one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct RegionView {
     pub global: GlobalState,
     /// The checkpoint at which remote accounts are read, or 0.
     pub readable_checkpoint: u64,
+    /// The settings that operators have changed.
+    pub administration: Arc<Administration>,
 }
 
 /// The cursors and link state for one other region.

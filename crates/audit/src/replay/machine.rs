@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash, Head, Outcome, Reason,
-    RegionId, Request, Transfer,
+    AdminContext, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash,
+    Head, Outcome, Reason, RegionId, Request, Transfer,
 };
 
 use super::accounts::Accounts;
@@ -28,6 +28,7 @@ pub struct Machine {
     pub keys: KeyRuns,
     /// The first alarm about each region.
     pub alarms: Vec<Alarm>,
+    pub administration: Administration,
     last_hash: Hash,
     time_ms: u64,
     accounts_height: u64,
@@ -44,6 +45,7 @@ impl Machine {
             global_log: GlobalLog::default(),
             keys: KeyRuns::default(),
             alarms: Vec::new(),
+            administration: Administration::default(),
             last_hash: genesis.id(),
             time_ms: 0,
             accounts_height: 0,
@@ -130,7 +132,7 @@ impl Machine {
                 if let Some(key) = request.get_key() {
                     self.keys.insert(key, &mut spill.keys)?;
                 }
-                let expected = self.execute_request(request, spill)?;
+                let expected = self.execute_request(genesis, request, spill)?;
                 require_rule(outcome == expected, || {
                     format!("the outcome is {outcome:?}; expected {expected:?}")
                 })
@@ -169,7 +171,12 @@ impl Machine {
         }
     }
 
-    fn execute_request(&mut self, request: &Request, spill: &mut Spill) -> Result<Outcome, Fault> {
+    fn execute_request(
+        &mut self,
+        genesis: &Genesis,
+        request: &Request,
+        spill: &mut Spill,
+    ) -> Result<Outcome, Fault> {
         let accounts = &mut self.accounts;
         let result = match request {
             Request::Transfer(transfer) if transfer.credit_account.region() == self.region => {
@@ -184,6 +191,11 @@ impl Machine {
             Request::Issue(it) => accounts.issue_money(it.currency, &[(it.account, it.amount)]),
             Request::IssueBulk(it) => accounts.issue_money(it.currency, &it.items),
             Request::Redeem(change) => accounts.redeem_money(change),
+            Request::Administer(request) => {
+                let (region, height, time_ms) = (self.region, self.headers.size(), self.time_ms);
+                let context = AdminContext { genesis, region, height, time_ms };
+                self.administration.apply(context, request).map(|next| self.administration = next)
+            }
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
     }

@@ -92,6 +92,14 @@ impl Backend for ChainBackend {
         }
     }
 
+    fn get_administration(&self) -> Arc<zledger_types::Administration> {
+        Arc::default()
+    }
+
+    async fn read_settings(&self) -> Answer<zledger_types::RegionSettings> {
+        refuse_request()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         None
     }

@@ -1,6 +1,7 @@
 //! Fixtures that the tests share.
 
 mod cluster;
+mod command;
 mod dev_up;
 mod ledger;
 mod load;

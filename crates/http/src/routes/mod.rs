@@ -1,6 +1,7 @@
 //! The routes. Each handler's documentation is also its OpenAPI description.
 
 pub(crate) mod accounts;
+pub(crate) mod admin;
 pub(crate) mod audit;
 pub(crate) mod checkpoints;
 pub(crate) mod feed;
@@ -66,6 +67,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/audit/consistency", get(audit::get_consistency))
         .route("/v1/audit/checkpoints", get(audit::export_checkpoints))
         .route("/v1/audit/blocks", get(audit::export_blocks))
+        .route("/v1/admin/commands", post(admin::send_command))
+        .route("/v1/admin/settings", get(admin::get_settings))
         .route("/v1/status", get(monitoring::get_status))
         .route("/metrics", get(monitoring::get_metrics))
         .route("/healthz", get(monitoring::check_health))

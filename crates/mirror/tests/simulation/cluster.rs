@@ -101,6 +101,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
             foreign_heads: Cut::new(region_count),
             global: GlobalState::default(),
             readable_checkpoint: 0,
+            administration: Default::default(),
         },
         changes_per_seal: 5,
         is_cut_off: false,

@@ -189,7 +189,8 @@ fn visit_request(
                 }
             }
         }
-        (Request::OpenAccount(..), _) | (_, Outcome::Held { .. } | Outcome::Rejected(_)) => {}
+        (Request::OpenAccount(..) | Request::Administer(_), _)
+        | (_, Outcome::Held { .. } | Outcome::Rejected(_)) => {}
         (Request::ChangeAccount(change), Outcome::Settled) => {
             let kind = match change.action {
                 AccountAction::Freeze => EntryKind::Freeze,

@@ -4,6 +4,7 @@
 //! actors enforce every timeout.
 
 mod activity;
+mod admin;
 mod attestation;
 mod audit;
 mod proofs;

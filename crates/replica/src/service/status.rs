@@ -35,6 +35,7 @@ impl<P: Ports> Service<P> {
                     oldest_held_age_ms: peer
                         .oldest_held_time_ms
                         .map(|time_ms| now.unix_ms.saturating_sub(time_ms)),
+                    drain_limit: view.administration.get_drain_limit(region, now.unix_ms),
                 }
             });
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());

@@ -121,7 +121,8 @@ impl<P: Ports> Service<P> {
                     get_name(alarm.region)
                 )));
             }
-            let limit = context.settings.link.max_buffered_count;
+            let limit =
+                view.administration.link.unwrap_or(context.settings.link).max_buffered_count;
             if peer.sent_count - peer.resolved_count >= limit {
                 return Err(ServiceError::Overloaded(format!(
                     "the outbox for {} has reached max_buffered_count, {limit} transfers",
@@ -150,7 +151,7 @@ impl<P: Ports> Service<P> {
             let block = reader.read_block(position.height)?;
             let recorded = block.block.requests.get(position.index as usize);
             let recorded = recorded.ok_or_else(report_misplacement)?;
-            if recorded != request {
+            if !request.is_resend_of(recorded) {
                 if request.get_key().is_none_or(|key| recorded.get_key() != Some(key)) {
                     return Err(report_misplacement());
                 }

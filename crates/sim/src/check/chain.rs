@@ -171,6 +171,8 @@ impl Checker {
             Request::Issue(item) => books.issue(item.currency, &[(item.account, item.amount)]),
             Request::Redeem(change) => books.redeem(change),
             Request::IssueBulk(bulk) => books.issue(bulk.currency, &bulk.items),
+            // The workload sends only valid commands, and none of them moves money.
+            Request::Administer(_) => Ok(()),
         };
         let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
         events.push(&Event::Request { request: Cow::Borrowed(request), outcome });

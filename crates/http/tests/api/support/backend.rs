@@ -21,6 +21,7 @@ pub struct RegionState {
     pub accounts: BTreeMap<AccountId, Account>,
     pub leader: Option<u8>,
     pub checkpoint: u64,
+    pub administration: Arc<Administration>,
     /// The heads of every checkpoint.
     pub heads: Vec<Head>,
     /// The replica that got each submission.
@@ -115,6 +116,7 @@ impl Backend for MemoryBackend {
             refunded_count: 1,
             received_count: 3,
             oldest_held_age_ms: None,
+            drain_limit: None,
         };
         ReplicaStatus {
             region: self.signer.region,
@@ -130,6 +132,14 @@ impl Backend for MemoryBackend {
             links: vec![link],
             alarms: Vec::new(),
         }
+    }
+
+    fn get_administration(&self) -> Arc<Administration> {
+        self.lock_state().administration.clone()
+    }
+
+    async fn read_settings(&self) -> Result<RegionSettings, ServiceError> {
+        Ok(RegionSettings { administration: self.get_administration(), ..Default::default() })
     }
 
     fn get_leader(&self) -> Option<u8> {

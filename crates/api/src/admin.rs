@@ -1,0 +1,101 @@
+//! The operator's commands, and the settings that they change.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use crate::RegionName;
+
+/// A command to the region that receives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AdminRequest {
+    /// Chosen by the operator. It has one outcome in each region, so resending it is safe.
+    pub id: Uuid,
+    /// The change.
+    pub action: AdminAction,
+}
+
+/// A change to a region's settings: an object whose only key names the action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum AdminAction {
+    /// Replaces the thresholds of this region's end of every link.
+    SetLinkSettings(LinkSettings),
+    /// Limits the rate at which this region credits incoming transfers, new ones included.
+    LimitDrain {
+        /// The sending region. The default is each of them.
+        source: Option<RegionName>,
+        /// The limit for each source. 0 pauses the drain.
+        transfers_per_second: u32,
+        /// The time until the limit expires.
+        #[schema(minimum = 1, maximum = 86_400)]
+        duration_seconds: u32,
+    },
+    /// Removes a limit of `limit_drain`.
+    ResumeDrain {
+        /// The sending region. The default is each of them.
+        source: Option<RegionName>,
+    },
+}
+
+/// A region's present settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Settings {
+    /// The region.
+    pub region: RegionName,
+    /// The height of the last command that took effect, or 0.
+    pub changed_height: u64,
+    /// The thresholds of this region's end of every link.
+    pub link: LinkSettings,
+    /// The limits in force, by sending region.
+    pub drain_limits: BTreeMap<RegionName, DrainLimit>,
+}
+
+/// The thresholds of the link modes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LinkSettings {
+    /// A link becomes autonomous after this long without a probe reply.
+    pub silence_timeout_ms: u64,
+    /// A link becomes autonomous when the median round trip exceeds this.
+    pub enter_rtt_ms: u64,
+    /// The period over which the median round trip is taken.
+    pub rtt_window_ms: u64,
+    /// The round trip must stay under this during the hold-down.
+    pub leave_rtt_ms: u64,
+    /// The hold-down without a recent relapse.
+    pub hold_down_ms: u64,
+    /// Each relapse multiplies the hold-down by this.
+    pub hold_down_factor: u64,
+    /// The longest hold-down.
+    pub max_hold_down_ms: u64,
+    /// Each period of this length without a mode change cancels one relapse.
+    pub relapse_decay_ms: u64,
+    /// An autonomous link that answers probes is flushed when its oldest hold is this old.
+    pub flush_age_ms: u64,
+    /// New transfers to a region are refused while this many are buffered for it.
+    pub max_buffered_count: u64,
+}
+
+/// An operator's limit on the rate at which a region's transfers are credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DrainLimit {
+    /// 0 if the drain is paused.
+    pub transfers_per_second: u32,
+    /// When the limit ends by itself.
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
+}
+
+impl std::fmt::Display for DrainLimit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.transfers_per_second {
+            0 => write!(formatter, "paused until {:.0}", self.expires_at),
+            rate => write!(formatter, "limited to {rate}/s until {:.0}", self.expires_at),
+        }
+    }
+}

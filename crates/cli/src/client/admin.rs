@@ -1,0 +1,55 @@
+//! `zledger admin`: the operator's commands. Each subcommand builds an [`AdminAction`], and
+//! [`Administrator`] sends it to the selected regions.
+//!
+//! [`AdminAction`]: zledger_client::api::AdminAction
+
+mod administrator;
+mod drain;
+mod link;
+mod show;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use zledger_client::api::Uuid;
+
+use self::administrator::Administrator;
+use super::{Options, run_to_completion};
+
+/// The arguments of `zledger admin`.
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The regions to address, separated by commas [default: all]
+    #[arg(long = "region", global = true, value_delimiter = ',', value_name = "NAME")]
+    regions: Vec<String>,
+    /// The command's id. A region that has recorded it repeats its outcome [default: random]
+    #[arg(long, global = true)]
+    id: Option<Uuid>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show each region's present settings
+    Show,
+    /// Change the thresholds of the link modes
+    SetLink(link::Arguments),
+    /// Slow, pause or resume the crediting of transfers from other regions
+    #[command(subcommand)]
+    Drain(drain::Command),
+}
+
+/// Runs `zledger admin`.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { command, regions, id, options } = arguments;
+    run_to_completion(async {
+        let connect = || Administrator::connect(&options, regions, id);
+        match command {
+            Command::Show => show::run(&connect()?).await,
+            Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
+            Command::Drain(command) => drain::run(connect()?, command).await,
+        }
+    })
+}

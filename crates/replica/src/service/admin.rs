@@ -1,0 +1,23 @@
+//! Reads of the settings that administration commands change. The commands are ordinary writes.
+
+use std::sync::Arc;
+
+use zledger_types::{Administration, RegionSettings, ServiceError};
+
+use super::Service;
+use crate::Ports;
+
+impl<P: Ports> Service<P> {
+    /// Returns the replicated settings as far as this replica has executed, without waiting.
+    pub fn get_administration(&self) -> Arc<Administration> {
+        self.context.history.get_view().administration.clone()
+    }
+
+    /// Reads the region's settings, linearizably.
+    pub async fn read_settings(&self) -> Result<RegionSettings, ServiceError> {
+        self.wait_until_current().await?;
+        let administration = self.get_administration();
+        let link = administration.link.unwrap_or(self.context.settings.link);
+        Ok(RegionSettings { administration, link, time_ms: self.ports.now().unix_ms })
+    }
+}

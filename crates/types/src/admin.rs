@@ -1,0 +1,169 @@
+//! Administration: the operator's commands, and the replicated settings that they change.
+//!
+//! A command is an ordinary [`Request`](crate::Request). Its id therefore has one outcome forever,
+//! which makes a retry safe, and its event has a receipt and names the operator. Each region
+//! records its own commands, so a region that is cut off can still be administered.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Genesis, Hash, LinkSettings, Reason, RegionId, TransferId};
+
+/// Identifies a client credential: the SHA-256 hash of its DER-encoded SubjectPublicKeyInfo.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct CredentialId(pub [u8; 32]);
+
+impl CredentialId {
+    /// Hashes a DER-encoded SubjectPublicKeyInfo.
+    pub fn from_public_key(public_key_info: &[u8]) -> Self {
+        Self(Sha256::digest(public_key_info).into())
+    }
+}
+
+impl fmt::Display for CredentialId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Hash(self.0).fmt(formatter)
+    }
+}
+
+/// An operator's command to one region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminRequest {
+    /// Chosen by the operator. The same id may be used in every region.
+    pub id: TransferId,
+    /// The credential that sent the first attempt.
+    pub operator: CredentialId,
+    /// The change.
+    pub action: AdminAction,
+}
+
+/// A change to a region's [`Administration`]. None of them moves money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminAction {
+    /// Replaces the thresholds of this region's end of every link.
+    SetLinkSettings(LinkSettings),
+    /// Limits the rate at which this region credits incoming transfers.
+    LimitDrain {
+        /// The sending region, or `None` for each of them.
+        source: Option<RegionId>,
+        /// The limit for each source. 0 pauses the drain.
+        transfers_per_second: u32,
+        /// The time from this command's block until the limit expires.
+        duration_ms: u64,
+    },
+    /// Removes the limit for the sending region, or for each of them.
+    ResumeDrain(Option<RegionId>),
+}
+
+impl AdminAction {
+    /// Returns the name that the API publishes.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::SetLinkSettings(_) => "set_link_settings",
+            Self::LimitDrain { .. } => "limit_drain",
+            Self::ResumeDrain(_) => "resume_drain",
+        }
+    }
+}
+
+/// A limit on the rate at which one region's transfers are credited or refused.
+///
+/// A channel is ordered, so new transfers wait behind the backlog and count toward the limit. It
+/// expires, so that a forgotten pause cannot strand them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainLimit {
+    /// 0 if the drain is paused.
+    pub transfers_per_second: u32,
+    /// The Unix time from which the limit no longer applies.
+    pub expires_at_ms: u64,
+}
+
+impl DrainLimit {
+    /// The longest duration of one limit.
+    pub const MAX_DURATION_MS: u64 = 24 * 3600 * 1000;
+}
+
+/// The part of a region's replicated state that [`AdminAction`]s change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Administration {
+    /// The height of the last command that took effect, or 0.
+    pub changed_height: u64,
+    /// If present, it overrides each replica's configuration file.
+    pub link: Option<LinkSettings>,
+    /// By sending region. Use [`Self::get_drain_limit`], which omits the expired ones.
+    pub drain_limits: BTreeMap<RegionId, DrainLimit>,
+}
+
+/// The block in which a command is executed.
+#[derive(Clone, Copy, Debug)]
+pub struct AdminContext<'a> {
+    /// The ledger.
+    pub genesis: &'a Genesis,
+    /// See [`BlockHeader::region`](crate::BlockHeader::region).
+    pub region: RegionId,
+    /// See [`BlockHeader::height`](crate::BlockHeader::height).
+    pub height: u64,
+    /// See [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
+    pub time_ms: u64,
+}
+
+impl AdminContext<'_> {
+    /// Returns `source`, or every other region if it is `None`.
+    fn list_sources(&self, source: Option<RegionId>) -> Result<Vec<RegionId>, Reason> {
+        let peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
+        let sources: Vec<_> = peers.filter(|&peer| source.is_none_or(|it| it == peer)).collect();
+        require(source.is_none() || !sources.is_empty(), Reason::InvalidCommand).map(|()| sources)
+    }
+}
+
+impl Administration {
+    /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
+    /// does not panic on any input.
+    pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
+        let mut next = Self { changed_height: context.height, ..self.clone() };
+        match &request.action {
+            AdminAction::SetLinkSettings(settings) => {
+                require(settings.validate().is_ok(), Reason::InvalidCommand)?;
+                next.link = Some(*settings);
+            }
+            &AdminAction::LimitDrain { source, transfers_per_second, duration_ms } => {
+                require(duration_ms <= DrainLimit::MAX_DURATION_MS, Reason::InvalidCommand)?;
+                let expires_at_ms = context.time_ms.saturating_add(duration_ms);
+                let limit = DrainLimit { transfers_per_second, expires_at_ms };
+                next.drain_limits
+                    .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
+            }
+            AdminAction::ResumeDrain(source) => {
+                let sources = context.list_sources(*source)?;
+                next.drain_limits.retain(|peer, _| !sources.contains(peer));
+            }
+        }
+        Ok(next)
+    }
+
+    /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.
+    pub fn get_drain_limit(&self, source: RegionId, time_ms: u64) -> Option<DrainLimit> {
+        self.drain_limits.get(&source).copied().filter(|limit| time_ms < limit.expires_at_ms)
+    }
+}
+
+/// A region's settings, as one replica applies them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RegionSettings {
+    /// The replicated settings.
+    pub administration: Arc<Administration>,
+    /// [`Administration::link`], or else the replica's configured thresholds.
+    pub link: LinkSettings,
+    /// The Unix time of the read.
+    pub time_ms: u64,
+}
+
+fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
+    condition.then_some(()).ok_or(reason)
+}
