@@ -190,7 +190,7 @@ fn compare_proof(layout: &AccountLayout, sample: &ProofSample) -> Result<()> {
     let Some(first) = proof.steps.first() else { bail!("the proof has no step") };
     let position = outcome.position;
     ensure!(
-        (first.height, first.index) == (position.height.into(), position.index),
+        (first.height, first.index) == (Some(position.height.into()), Some(position.index)),
         "the proof starts with {first:?}, expected {position:?}"
     );
     let expected: &[StepKind] = match outcome.status {
