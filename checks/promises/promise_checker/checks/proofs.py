@@ -6,7 +6,14 @@ from itertools import pairwise
 
 from promise_checker.evidence import TrustRoot, list_steps, verify_proof
 from promise_checker.formats import STATUS_CHANGES, ChainedEvent, Header, Position, Request
-from promise_checker.history import History, find_key, get_key, get_position, get_query, parse_transfer
+from promise_checker.history import (
+    History,
+    find_key,
+    get_key,
+    get_position,
+    get_query,
+    parse_transfer,
+)
 from promise_checker.merkle import hash_children
 from promise_checker.model import Model
 from promise_checker.record import Exchange, Json
