@@ -116,14 +116,7 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         verify_range([header.hash], header.height - 1, header_path, *head.blocks)
     first, *later = (step.chained.event for step in proof.steps)
     source, destination = map(get_region, (first.request.account, first.request.credit_account))
-    if outcome := proof.outcome:
-        earlier, path = outcome.earlier or (checkpoint, proof.checkpoint_path)
-        verify_range([earlier.hash], earlier.number - 1, path, number, root)
-        tree = _get_channel(earlier, destination, source).outcomes
-        verify_range([outcome.hash], outcome.parcel_index, outcome.path, *tree)
-        reasons = {outcome.refusals.get(first.sequence), *(event.reason for event in later)}
-        if first.kind != "hold" or first.sequence not in outcome.sequences or len(reasons) > 1:
-            raise EvidenceError(f"the parcel {outcome} does not belong to {first} and {later}")
+    _verify_outcome(proof, root)
     expected_regions = [source]
     if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
         outgoing = _get_channel(checkpoint, source, destination)
@@ -141,6 +134,20 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         is_same = event.destination == destination or event.request == first.request
         if not is_same or not event.sequence <= first.sequence < event.sequence + event.count:
             raise EvidenceError(f"the step {event} does not belong to {first}")
+
+
+def _verify_outcome(proof: Proof, root: bytes) -> None:
+    if not (outcome := proof.outcome):
+        return
+    first, *later = (step.chained.event for step in proof.steps)
+    source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    earlier, path = outcome.earlier or (proof.checkpoint, proof.checkpoint_path)
+    verify_range([earlier.hash], earlier.number - 1, path, proof.checkpoint.number, root)
+    tree = _get_channel(earlier, destination, source).outcomes
+    verify_range([outcome.hash], outcome.parcel_index, outcome.path, *tree)
+    reasons = {outcome.refusals.get(first.sequence), *(event.reason for event in later)}
+    if first.kind != "hold" or first.sequence not in outcome.sequences or len(reasons) > 1:
+        raise EvidenceError(f"the parcel {outcome} does not belong to {first} and {later}")
 
 
 def _get_channel(checkpoint: Checkpoint, region: str, peer: str) -> Channel:
