@@ -160,9 +160,11 @@ impl Checker {
             let is_valid = step_count > 1 && self.is_outcome_valid(key, outcome, proof, &tree);
             require!(is_valid, Verifiability, "the proof of {key:?} has the invalid {outcome:?}");
             expected.remove(1);
+            self.coverage.count_if(outcome.earlier.is_some(), Counter::EarlierCheckpointProof);
         } else if step_count > 1 && expected[1].0 == at.region {
             // The source's counters prove its steps.
             expected = vec![expected[1]];
+            self.coverage.count(Counter::DestinationProof);
         }
         expected.retain(|(region, _)| !unavailable_regions.contains(region));
         require!(
@@ -172,6 +174,7 @@ impl Checker {
         );
         self.coverage
             .count_if(step_count == 3 && unavailable_regions.is_empty(), Counter::CrossRegionProof);
+        self.coverage.count_if(actual.iter().any(|it| it.0 != at.region), Counter::FetchedProof);
         self.coverage.count_if(!unavailable_regions.is_empty(), Counter::PartialProof);
         Ok(())
     }
