@@ -4,6 +4,7 @@
 //! so a payload is stored once.
 
 mod block;
+mod event_path;
 mod files;
 mod outcomes;
 mod reader;

@@ -189,7 +189,7 @@ impl<'a> HistoryReader<'a> {
         Ok(EventProof {
             event: block.get_event(index).into_owned(),
             index,
-            event_path: block.prove_events(index..index + 1)?,
+            event_path: block.prove_event(index)?,
             header: block.record.header,
             header_path: prove_inclusion(
                 &self.history.files.blocks.tree,

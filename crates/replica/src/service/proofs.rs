@@ -2,6 +2,7 @@
 
 use std::io;
 
+use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::{
     BankId, Checkpoint, Event, EventProof, Hash, Outcome, PublishedCheckpoint, PublishedProof,
@@ -42,15 +43,13 @@ impl<P: Ports> Service<P> {
         id: TransferId,
         number: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
-        let number = self.resolve_checkpoint(number).await?;
-        let (region, key) = (self.context.region(), RequestKey { bank, id });
-        let prove = move |history: &History| prove_locally(history, region, key, number);
+        let (number, local) = self.prove_from_history(RequestKey { bank, id }, number).await?;
         let not_covered = || {
             let cause = format!("checkpoint {number} covers no transfer {id} of bank {bank}");
             ServiceError::NotFound(cause)
         };
         let LocalProof { mut proof, root, transfer, missing_side } =
-            self.run_history_job(bank, prove).await?.ok_or_else(not_covered)?;
+            local.ok_or_else(not_covered)?;
         let mut unavailable_regions = Vec::new();
         if let Some(side) = missing_side {
             match (side, self.fetch_steps(side, &transfer, &proof.checkpoint).await?) {
@@ -66,6 +65,26 @@ impl<P: Ports> Service<P> {
             }
         }
         Ok(PublishedProof { proof, root, unavailable_regions })
+    }
+
+    /// Also returns the checkpoint's number. The latest rarely changes during a ReadIndex, so the
+    /// proof is made meanwhile, and made again if it did.
+    async fn prove_from_history(
+        &self,
+        key: RequestKey,
+        number: Option<u64>,
+    ) -> Result<(u64, Option<LocalProof>), ServiceError> {
+        let region = self.context.region();
+        let prove = |number| {
+            self.run_history_job(key.bank, move |it| prove_locally(it, region, key, number))
+        };
+        let known = self.context.history.get_view().global.get_checkpoint_number();
+        if number.is_some() || known == 0 {
+            let number = self.resolve_checkpoint(number).await?;
+            return Ok((number, prove(number).await?));
+        }
+        let (latest, proof) = try_join(self.resolve_checkpoint(None), prove(known)).await?;
+        Ok((latest, if latest == known { proof } else { prove(latest).await? }))
     }
 
     /// Returns `number`, by default the latest, once this replica has that checkpoint.
