@@ -3,7 +3,7 @@
 use zledger_audit::{ProvenTransfer, verify_proof_document};
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
 use zledger_client::api::{Reason, StepKind, TransferRequest};
-use zledger_testbed::LinkConditions;
+use zledger_testbed::relay::LinkConditions;
 
 use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
