@@ -77,7 +77,7 @@ pub struct Proof {
     /// The transfer.
     #[schema(value_type = TransferRequest)]
     pub transfer: TransferContent,
-    /// The proven steps, in causal order.
+    /// The proven events, in causal order.
     pub steps: Vec<ProofStep>,
     /// Regions that may hold a further step but could not be reached.
     pub unavailable_regions: Vec<RegionName>,
@@ -90,33 +90,17 @@ impl Proof {
     pub const VERSION: u32 = 1;
 }
 
-/// One proven step of a transfer.
-///
-/// A step of the region that served the proof is proven by its event, and has a position. A step of
-/// the other region usually has none, and is proven by that region's head in the checkpoint.
+/// One proven event of a transfer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProofStep {
-    /// What the step did.
+    /// What the event did.
     pub kind: StepKind,
-    /// The region that took the step.
+    /// The region whose chain holds the event.
     pub region: RegionName,
-    /// The height of the event's block.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub height: Option<u64>,
+    /// The block's height.
+    pub height: u64,
     /// The event's index in the block, from 0.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub index: Option<u32>,
-}
-
-impl ProofStep {
-    /// Returns where the evidence of the step is, for people.
-    pub fn format_location(&self) -> String {
-        let region = &self.region;
-        match self.height.zip(self.index) {
-            Some((height, index)) => format!("{region} at height {height}, index {index}"),
-            None => format!("{region}, by its certified head"),
-        }
-    }
+    pub index: u32,
 }
 
 /// What an event did to a transfer.

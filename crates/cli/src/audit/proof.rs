@@ -56,7 +56,8 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     let reason = proven.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
     write_row("status", format!("{}{reason}", proven.status))?;
     for step in &proven.steps {
-        write_row(&step.kind.to_string(), step.format_location())?;
+        let position = format!("{} at height {}, index {}", step.region, step.height, step.index);
+        write_row(&step.kind.to_string(), position)?;
     }
     for region in &proven.unavailable_regions {
         write_row("omitted", format!("the decision in {region}, which was unreachable"))?;

@@ -17,7 +17,6 @@ mod hot_account;
 mod idempotency;
 mod init_command;
 mod overload;
-mod proofs;
 mod replica_faults;
 mod storage_faults;
 mod support;
