@@ -49,19 +49,46 @@ range's, so that an alarm does not put up to 1 MiB into the log.
 
 ## Tests
 
-`crates/geo/tests/cluster/alarms.rs` has 13 tests on real gateways and state machines. The tests of
+`crates/geo/tests/cluster/alarms.rs` tests this on real gateways and state machines. The tests of
 faulty regions verify the evidence, and require an alarm in all three regions, with settlement and
 checkpoints between the honest two. One offers honest heads and proofs in every arrangement, and
 requires that none verifies. The `formats` fuzz target edits such accusations.
 
-## What cannot be fixed here
+## Diverged checkpoints
 
 Writing the two-fork test showed a worse case. While regions 0 and 1 are cut off from each other,
 each forms a quorum with one fork, and they commit different checkpoints. Quorums of two in three
 intersect in one region, so no rule prevents this; it takes four regions to tolerate one that lies.
 
-Two recoveries were considered and not built. Truncating one chain makes an honest region rewrite
-published checkpoints, which is itself a rollback. Treating committed indexes as matching would keep
-both chains alive under different roots, and merges cuts that do not reconcile. A test requires that
-nothing crashes, all regions raise the alarm, and the honest channel keeps settling. `docs/alarms.md`
-lists this with the other limits.
+
+Requiring all three regions prevents it, but ends checkpoints in every outage. Delaying publication
+until the third region has seen an entry is the same thing. So divergence is detected and survived.
+
+| Recovery | Verdict |
+|---|---|
+| Truncate one chain | An honest region would retract published checkpoints, which is itself a rollback |
+| Treat committed indexes as matching | Raft stalls if the follower has committed more than the leader stores, and catch-up merges cuts that do not reconcile |
+| A new Raft log from index 1, numbered after each region's own chain | One cut gets a different number in each region, which breaks `min_checkpoint` |
+| Start over after an alarm and a stall | A region that merely lags would diverge without need |
+| **Fill both chains to a common base, on a proven conflict** | Chosen. Nothing is retracted, numbers agree again, and the roots stay different |
+
+Each consensus message carries the sender's base and latest checkpoint. That misses one case: a leader
+elected with the faulty vote, whose *uncommitted* entry conflicts with a follower's checkpoint. So a
+leader also sends the terms of its uncommitted entries. A base is accepted only after an alarm;
+otherwise a faulty region could cause the divergence by claiming one. Above a base a cut must exclude
+the stopped region, since each chain holds another fork of it.
+
+The first test of evidence in the faulty region's absence found an ordinary alarm: the receiver's last
+256 heads contradicted the other fork. After a leader change only the last head remains, and no counter
+need contradict it. The honest region then proves the fork from its own tree of checkpoints.
+
+The test runs 24 pairs of fork lengths from 0 to 30 s, with leader changes during the recovery.
+
+## Channel totals
+
+A head's totals were compared with nothing, so one parcel with another amount failed every later cut.
+Detecting that after delivery is too late: the honest region's own head then makes the cut fail, and
+it cannot prove to a third region who lied. The gateway therefore adds up each parcel before it
+proposes it. Outcomes carry no amounts, so it reads this region's hold parcels again for them. A head
+is recorded only if its dependencies supply its amounts, as well as its counts. Cumulative totals in
+every parcel would make the evidence portable, at a cost on the execution path; that was not built.

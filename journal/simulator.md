@@ -50,6 +50,16 @@ Each has a regression test in its own crate, because any change to the product o
 
 A second review found the currency check wrong and its replacement as strict: only rows that are all zero are dropped, on both sides, and the replicas' heads must still be identical. The required write was wrong too, but its replacement is broader than needed: it avoids a dead link even when the outbox has room, so only the process tests require a new hold during an outage. The review also found an exemption that hides a limit of the product: final remote reads are skipped while a majority of the mirror holders is down, although two of the three holders are a minority of seven replicas. `docs/guarantees.md` now states that limit.
 
+## A seed that did not end
+
+One seed of 500000..510000 (507414) ran until it had 9 GB. Its profile was head decoding and Ed25519, so the first guess was a storm of heads. A log of every message refuted that: about 10 messages per second and link, the idle rate, with virtual time advancing 30 s per second. The seed had 8 regions and a 24-hour outage of one. A message wakes an actor, which runs its overdue timers and sends to six peers, so the late timers were never late.
+
+Delaying each message beyond a quota by a random slack did not help (stopped after 190 s): every late message was a wake-up of its own. Delivering them together at the period's end did; the seed takes 11 s in a debug build. Each seed now has limits on events and on the message rate.
+
+The search did find one unpaced exchange in the product. Each status with another epoch or incarnation made the sender repeat a head, or a window of parcels. Restarts are now limited to a burst of 8 and 4 per second.
+
+The two exemptions above are gone: a write over a dead link is excused only if the model's outbox is full, and remote reads are required with any minority down.
+
 ## Long runs
 
 | Seeds | Failures | CPU per seed | Wall time on 12 threads |

@@ -178,7 +178,7 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
-            peer.poll_commands(now, view, cut, heads, outputs);
+            peer.poll_commands(now, view, cut, store, heads, outputs)?;
             if heads.alarms.is_stopped(id) {
                 peer.close_session();
             }
@@ -193,6 +193,7 @@ impl<S: GatewayStore> Gateway<S> {
         if !heads.alarms.is_stopped(self.region) {
             global.poll_output(now, cut, heads, router, outputs)?;
         }
+        heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
         heads.poll_records(now, outputs);
         Ok(outputs.take_all())
     }
@@ -212,7 +213,9 @@ impl<S: GatewayStore> Gateway<S> {
     fn handle_content(&mut self, from: RegionId, content: Content) {
         match content {
             _ if self.heads.alarms.is_stopped(from) => {}
-            Content::Consensus(message) => self.global.handle_message(from, message),
+            Content::Consensus(summary, message) => {
+                self.global.handle_message(from, summary, message);
+            }
             Content::Application(payload) => {
                 self.outputs.push(GatewayOutput::Routed { from, payload });
             }

@@ -8,6 +8,7 @@
 //! The global leader proposes its own newest head with the foreign heads recorded at that seal.
 //! Heads already travel with their dependencies, so no region needs to report to it.
 
+mod divergence;
 mod log;
 
 use std::collections::VecDeque;
@@ -17,13 +18,15 @@ use std::sync::Arc;
 use zledger_consensus::{Config, Consensus, HardState, Message, Recovered, WriteBatch};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    CheckpointProposal, Control, Cut, GlobalState, Lane, Now, RegionId, RegionView,
+    CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, GlobalState, Lane, Now, RegionId,
+    RegionView,
 };
 
+use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
-use crate::message::Content;
+use crate::message::{Content, LogSummary};
 use crate::output::Outputs;
 use crate::routing::Router;
 
@@ -42,16 +45,23 @@ const CACHE_BYTES: u64 = 1 << 20;
 const MAX_INBOX_LENGTH: usize = 128;
 /// A poll takes no further message once it has verified this many entries.
 const MAX_ENTRIES_PER_POLL: usize = 8;
+/// The number of entries below a base that one block stores and commits.
+const MAX_FILL_COUNT: u64 = 16;
+/// A base is at most this far above the checkpoints of every known head.
+const MAX_BASE_DISTANCE: u64 = 1024;
 
 pub(crate) struct GlobalMember<S: GatewayStore> {
     region: RegionId,
+    seed: u64,
     consensus: Consensus<GlobalLog<S>>,
     log: GlobalLog<S>,
     /// The view's `write_count` before this member's first write.
     initial_write_count: u64,
     /// The highest index for which a commit was proposed.
     commit_index: u64,
-    inbox: VecDeque<(RegionId, Message)>,
+    /// The base that the log is being filled up to. Meanwhile `consensus` is obsolete and idle.
+    pending_base: Option<GlobalBase>,
+    inbox: VecDeque<(RegionId, LogSummary, Message)>,
     /// Whether each region was reachable at the last poll.
     reachability: Vec<bool>,
     next_tick_ms: u64,
@@ -71,7 +81,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             seed,
             rejoin: None,
         };
-        let GlobalState { term, vote, write_count, ref uncommitted, .. } = view.global;
+        let GlobalState { term, vote, write_count, ref uncommitted, base, .. } = view.global;
         let commit_index = view.global.get_checkpoint_number();
         let recovered = Recovered {
             hard_state: HardState {
@@ -87,10 +97,12 @@ impl<S: GatewayStore> GlobalMember<S> {
         let log = GlobalLog::new(store, view);
         Ok(Self {
             region,
+            seed,
             consensus: Consensus::new(config, recovered, log.clone())?,
             log,
             initial_write_count: write_count,
             commit_index,
+            pending_base: (commit_index < base.number).then_some(base),
             inbox: VecDeque::new(),
             reachability,
             next_tick_ms: 0,
@@ -101,17 +113,19 @@ impl<S: GatewayStore> GlobalMember<S> {
     pub fn handle_view(&mut self, view: Arc<RegionView>) {
         let durable_count = view.global.write_count - self.initial_write_count;
         self.log.set_view(view);
-        self.consensus.handle_persisted(durable_count);
+        if self.pending_base.is_none() {
+            self.consensus.handle_persisted(durable_count);
+        }
     }
 
-    pub fn handle_message(&mut self, from: RegionId, message: Message) {
+    pub fn handle_message(&mut self, from: RegionId, summary: LogSummary, message: Message) {
         if self.inbox.len() < MAX_INBOX_LENGTH {
-            self.inbox.push_back((from, message));
+            self.inbox.push_back((from, summary, message));
         }
     }
 
     pub fn tick(&mut self, now: Now) {
-        if now.monotonic_ms() >= self.next_tick_ms {
+        if now.monotonic_ms() >= self.next_tick_ms && self.pending_base.is_none() {
             self.next_tick_ms = now.monotonic_ms() + TICK_MS;
             self.consensus.tick();
         }
@@ -126,7 +140,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         router: &Router,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        self.process_inbox(heads);
+        self.process_inbox(cut, heads, outputs)?;
+        if let Some(base) = self.pending_base {
+            return self.fill_log(base, outputs);
+        }
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -142,10 +159,16 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(())
     }
 
-    fn process_inbox(&mut self, heads: &mut HeadReceiver) {
+    fn process_inbox(
+        &mut self,
+        cut: &Cut,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
         let mut entry_count = 0;
         while entry_count < MAX_ENTRIES_PER_POLL
-            && let Some((from, message)) = self.inbox.pop_front()
+            && self.pending_base.is_none()
+            && let Some((from, summary, message)) = self.inbox.pop_front()
         {
             entry_count += message.get_entries().len();
             let is_valid = message.get_entries().iter().all(|entry| {
@@ -156,9 +179,48 @@ impl<S: GatewayStore> GlobalMember<S> {
             if !is_valid {
                 tracing::warn!(%from, "dropped global entries with an invalid cut");
             } else if !heads.alarms.is_stopped(from) {
-                self.consensus.handle_message(from.0, message);
+                let (view, term) = (self.log.get_view(), self.consensus.get_status().term);
+                match summary.compare_log(&view.global, term, &self.log.store)? {
+                    Relation::Compatible => self.consensus.handle_message(from.0, message),
+                    Relation::Outdated => {}
+                    // Without an alarm, the sender may be the faulty region itself.
+                    Relation::Diverged if !heads.alarms.has_alarm() => {
+                        tracing::error!(%from, "dropped a message of a diverged global log");
+                    }
+                    Relation::Diverged => self.propose_base(&summary, cut, outputs),
+                }
             }
         }
+        Ok(())
+    }
+
+    fn propose_base(&mut self, summary: &LogSummary, cut: &Cut, outputs: &mut Outputs) {
+        let (own_base, term) = (self.log.get_view().global.base, self.consensus.get_status().term);
+        let base = summary.choose_base(own_base, self.commit_index, term);
+        let known_count = cut.iter().map(|certified| certified.head.checkpoints.size).max();
+        if base.number.saturating_sub(known_count.unwrap_or(0)) <= MAX_BASE_DISTANCE {
+            tracing::error!(?base, "the global logs diverged; resuming at a common base");
+            self.pending_base = Some(base);
+            outputs.propose_control(Control::SetGlobalBase(base));
+        }
+    }
+
+    /// Commits the next entries below `base`, or restarts the member once all are committed.
+    fn fill_log(&mut self, base: GlobalBase, outputs: &mut Outputs) -> io::Result<()> {
+        let view = self.log.get_view();
+        let number = view.global.get_checkpoint_number();
+        if number >= base.number {
+            *self = Self::new(self.region, self.seed, self.log.store.clone(), view)?;
+        } else if number >= self.commit_index {
+            let (term, count) = (base.term, MAX_FILL_COUNT.min(base.number - number));
+            let entries = vec![GlobalEntry { term, proposal: None }; count as usize];
+            self.commit_index = number + count;
+            let write =
+                Control::WriteGlobalLog { term, vote: None, first_index: number + 1, entries };
+            outputs.propose_control(write);
+            outputs.propose_control(Control::CommitGlobalLog(self.commit_index));
+        }
+        Ok(())
     }
 
     fn admit_cut(&self, cut: &Cut, heads: &mut HeadReceiver) -> bool {
@@ -179,6 +241,9 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
         self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
         let cut = self.log.merge_cut(cut);
+        if !self.log.is_mergeable(&cut) {
+            return;
+        }
         if let Err(error) = cut.reconcile() {
             tracing::error!(%error, "skipped a checkpoint");
             return;
@@ -224,7 +289,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         let output = self.consensus.poll_output()?;
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
-            router.send(RegionId(member), Lane::Control, Content::Consensus(message), outputs);
+            let summary =
+                LogSummary::new(&self.log.get_view().global, &self.consensus.get_status());
+            let content = Content::Consensus(summary, message);
+            router.send(RegionId(member), Lane::Control, content, outputs);
         }
         if let Some(batch) = output.write {
             outputs.propose_control(convert_write(&batch));

@@ -13,6 +13,7 @@
 //! | `peer` | The session with one region's leader, and the status that drives it |
 //! | `heads` | Sends, verifies and records certified heads, and detects forks |
 //! | `stream` | Moves ranges of holds and outcomes under a window |
+//! | `amounts` | Compares parcels and heads with the channel totals |
 //! | `link` | Decides when holds wait in the outbox |
 //! | `routing` | Relays messages around dead links |
 //! | `global` | Orders checkpoints by consensus among regions |
@@ -20,6 +21,7 @@
 //! Any message may be lost, duplicated, reordered or malformed. The transport authenticates the
 //! region at the other end of a direct session; anything relayed carries signatures.
 
+mod amounts;
 mod gateway;
 mod global;
 mod heads;

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, CertifiedHead, Hash, Head, Lane, PrefixProof, RegionId, ReplicaSignature, Stream, Tree,
+    Alarm, CertifiedHead, GlobalBase, Hash, Head, Lane, PrefixProof, RegionId, ReplicaSignature,
+    Stream, Tree,
 };
 
 /// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
@@ -155,10 +156,24 @@ impl ParcelRange {
     }
 }
 
+/// Enough of the sender's global log to show that it contradicts the recipient's checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub base: GlobalBase,
+    /// The sender's current global term.
+    pub term: u64,
+    /// The number of its latest checkpoint, or 0.
+    pub checkpoint_number: u64,
+    /// That checkpoint's term and hash.
+    pub checkpoint_id: Option<(u64, Hash)>,
+    /// The terms of the stored entries after that checkpoint, if the sender leads.
+    pub leader_terms: Option<Vec<u64>>,
+}
+
 /// A payload that can be routed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Content {
-    Consensus(zledger_consensus::Message),
+    Consensus(LogSummary, zledger_consensus::Message),
     Application(Bytes),
 }
 

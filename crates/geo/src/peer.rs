@@ -67,7 +67,6 @@ impl Peer {
         view: &RegionView,
         now: Now,
     ) -> Self {
-        let view = &view.peers[id.index()];
         let create_receiver =
             |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
         Self {
@@ -75,7 +74,7 @@ impl Peer {
             id,
             incarnation,
             status_number: 0,
-            link: LinkMonitor::new(settings, view.link, now),
+            link: LinkMonitor::new(settings, view.peers[id.index()].link, now),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
             throttle: DrainThrottle::default(),
@@ -143,9 +142,10 @@ impl Peer {
         now: Now,
         view: &RegionView,
         cut: &Cut,
+        store: &impl GatewayStore,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
-    ) {
+    ) -> io::Result<()> {
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
         }
@@ -158,9 +158,9 @@ impl Peer {
         // The state machine ignores an outcome of a hold that is not sealed.
         let own_head = cut.get_head(self.region);
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
-        self.outcomes.poll_deliveries(now, view, sealed_count, heads, outputs);
+        self.outcomes.poll_deliveries(now, view, sealed_count, store, heads, outputs)?;
         let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
-        self.holds.poll_deliveries(now, view, max_sequence, heads, outputs);
+        self.holds.poll_deliveries(now, view, max_sequence, store, heads, outputs)
     }
 
     /// Sends this region's head in `cut`.

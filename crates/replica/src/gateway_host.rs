@@ -86,6 +86,7 @@ impl GatewayStore for HistoryStore {
         let files = &self.0.history.files;
         let source = match tree {
             Tree::Blocks => &files.blocks.tree,
+            Tree::Checkpoints => &files.checkpoints.tree,
             Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
         };
         PrefixProof::create(source, old_size, new_size)

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel, PeerView, Refusal,
-    RegionId, Stream, Transfer,
+    BankId, ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE,
+    OutcomeParcel, PeerView, Refusal, RegionId, Stream, Transfer,
 };
 
 use crate::books::Books;
@@ -23,6 +23,8 @@ pub(crate) struct Channel {
     peer: RegionId,
     pub view: PeerView,
     flows: BTreeMap<Currency, Flows>,
+    /// The number of unresolved holds, indexed by the payer's bank.
+    buffered_counts: Vec<u64>,
     hold_tree: Frontier,
     outcome_tree: Frontier,
     open_holds: HoldParcel,
@@ -41,6 +43,7 @@ impl Channel {
             peer,
             view: PeerView::default(),
             flows: BTreeMap::new(),
+            buffered_counts: Vec::new(),
             hold_tree: Frontier::default(),
             outcome_tree: Frontier::default(),
             open_holds: HoldParcel::default(),
@@ -52,6 +55,15 @@ impl Channel {
 
     pub fn resolving_index(&self) -> u64 {
         self.resolving_index
+    }
+
+    pub fn get_view(&self) -> ChannelView {
+        let counts = (0..=u16::MAX).map(BankId).zip(self.buffered_counts.iter().copied());
+        ChannelView {
+            flows: self.flows.clone(),
+            resolving_index: self.resolving_index,
+            buffered_counts: counts.filter(|&(_, count)| count > 0).collect(),
+        }
     }
 
     pub fn summarize(&self) -> ChannelSummary {
@@ -75,6 +87,11 @@ impl Channel {
     ) -> io::Result<u64> {
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
+        let bank_index = usize::from(transfer.debit_account.bank().0);
+        if bank_index >= self.buffered_counts.len() {
+            self.buffered_counts.resize(bank_index + 1, 0);
+        }
+        self.buffered_counts[bank_index] += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         if self.open_holds.transfers.is_empty() {
             self.open_holds.time_ms = time_ms;
@@ -163,6 +180,7 @@ impl Channel {
                 flows.released.record(transfer.amount);
             }
             self.view.resolved_count += 1;
+            self.buffered_counts[usize::from(transfer.debit_account.bank().0)] -= 1;
             if index + 1 == holds.transfers.len() {
                 (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
             }

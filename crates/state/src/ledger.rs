@@ -102,6 +102,7 @@ impl Ledger {
         RegionView {
             height: self.height(),
             peers: self.relations.channels.iter().map(|channel| channel.view.clone()).collect(),
+            channels: self.relations.channels.iter().map(Channel::get_view).collect(),
             foreign_heads: self.relations.foreign_heads.clone(),
             global: self.relations.global.clone(),
             readable_checkpoint: self.relations.readable_checkpoint,

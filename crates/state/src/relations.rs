@@ -61,6 +61,7 @@ impl Relations {
                 self.global.write_count += 1;
             }
             Control::CommitGlobalLog(index) => self.commit_global(genesis, *index, checkpoints)?,
+            Control::SetGlobalBase(base) => self.global.base = self.global.base.max(*base),
             Control::SetReadableCheckpoint(number) => {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
             }

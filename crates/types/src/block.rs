@@ -84,6 +84,8 @@ pub enum Control {
     /// Records that an operator attested the disk of one of this region's replicas. It changes no
     /// state, and may be recorded more than once.
     RecordAttestation(Box<crate::DiskAttestation>),
+    /// Raises the base of the global log. It creates no checkpoint by itself.
+    SetGlobalBase(crate::GlobalBase),
 }
 
 /// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.

@@ -57,6 +57,7 @@ impl Head {
     pub fn get_tree(&self, tree: Tree) -> Option<TreeHead> {
         match tree {
             Tree::Blocks => Some(self.blocks),
+            Tree::Checkpoints => Some(self.checkpoints),
             Tree::Stream(peer, stream) => Some(self.channels.get(peer.index())?.get_tree(stream)),
         }
     }
@@ -123,6 +124,8 @@ pub enum Tree {
     Blocks,
     /// The tree of the stream to the region.
     Stream(RegionId, Stream),
+    /// The tree of the checkpoints that the region knows.
+    Checkpoints,
 }
 
 /// Returns whether `old` can be a prefix of `new`, as far as that is decidable without a proof.

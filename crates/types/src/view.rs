@@ -1,11 +1,13 @@
 //! The part of a region's replicated state that concerns other regions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Administration, Alarm, CertifiedHead, Checkpoint, Cut, GlobalEntry, LinkState, RegionId,
+    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
+    LinkState, RegionId,
 };
 
 /// A copy of the cross-region state after one block.
@@ -15,6 +17,8 @@ pub struct RegionView {
     pub height: u64,
     /// One row per region. The region's own is empty, apart from an alarm about itself.
     pub peers: Vec<PeerView>,
+    /// One row per region, like `peers`.
+    pub channels: Vec<ChannelView>,
     /// The highest recorded head of every other region. With any head of this region at `height`
     /// added, it is a consistent cut.
     pub foreign_heads: Cut,
@@ -51,6 +55,30 @@ pub struct PeerView {
     pub alarm: Option<Arc<Alarm>>,
 }
 
+/// The contents of the channels with one other region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelView {
+    /// The counters of the [`PeerView`] by currency, with amounts.
+    pub flows: BTreeMap<Currency, Flows>,
+    /// The index of the hold parcel that contains the oldest unresolved hold, or the next hold.
+    pub resolving_index: u64,
+    /// The number of unresolved holds of each bank that has any.
+    pub buffered_counts: Vec<(BankId, u64)>,
+}
+
+impl ChannelView {
+    /// Returns whether an outbox of `capacity` holds admits `new_count` more from `bank`: the bank
+    /// must then hold no more than remains free. A bank that holds nothing may always add one.
+    pub fn can_buffer(&self, bank: BankId, new_count: u64, capacity: u64) -> bool {
+        let (mut own_count, mut total_count) = (new_count, new_count);
+        for &(other, count) in &self.buffered_counts {
+            own_count += if other == bank { count } else { 0 };
+            total_count += count;
+        }
+        own_count <= capacity.saturating_sub(total_count).max(1)
+    }
+}
+
 /// A region's durable state as a member of the global consensus group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GlobalState {
@@ -64,6 +92,18 @@ pub struct GlobalState {
     pub latest_checkpoint: Option<Arc<Checkpoint>>,
     /// The entries after `latest_checkpoint`.
     pub uncommitted: Vec<GlobalEntry>,
+    /// Zero, unless the honest regions' checkpoints have diverged.
+    pub base: GlobalBase,
+}
+
+/// The checkpoint after which the honest regions resume global consensus, once a faulty region has
+/// made their logs diverge. Each fills its own chain up to it with entries that have no proposal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GlobalBase {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// Its term.
+    pub term: u64,
 }
 
 impl GlobalState {

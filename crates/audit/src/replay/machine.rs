@@ -264,7 +264,9 @@ impl Machine {
                     "the disk attestation is not signed by the region".into()
                 })?;
             }
-            Control::SetLinkState(..) | Control::SetReadableCheckpoint(_) => {}
+            Control::SetLinkState(..)
+            | Control::SetGlobalBase(_)
+            | Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())
     }

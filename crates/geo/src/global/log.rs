@@ -15,7 +15,7 @@ use crate::GatewayStore;
 /// Clones share the view, because consensus owns its log source.
 #[derive(Clone)]
 pub(super) struct GlobalLog<S> {
-    store: S,
+    pub store: S,
     view: Arc<Mutex<Arc<RegionView>>>,
 }
 
@@ -26,6 +26,16 @@ impl<S: GatewayStore> GlobalLog<S> {
 
     pub fn set_view(&self, view: Arc<RegionView>) {
         *self.lock_view() = view;
+    }
+
+    pub fn get_view(&self) -> Arc<RegionView> {
+        self.lock_view().clone()
+    }
+
+    /// Returns whether every region's chain stays reconcilable after an entry with `cut`. Above a
+    /// base, the chains have different forks of the faulty region, so the cut must exclude it.
+    pub fn is_mergeable(&self, cut: &Cut) -> bool {
+        self.lock_view().global.base.number == 0 || !cut.list_stopped_regions().is_empty()
     }
 
     /// Returns the cut of the checkpoint that proposing `cut` after the stored entries would give.
@@ -45,10 +55,11 @@ impl<S: GatewayStore> GlobalLog<S> {
     }
 
     fn read_entry(&self, index: u64) -> io::Result<GlobalEntry> {
-        let view = self.lock_view();
+        let view = self.get_view();
         let Some(offset) = index.checked_sub(view.global.get_checkpoint_number() + 1) else {
             let Checkpoint { term, time_ms, cut, .. } = self.store.read_checkpoint(index)?;
-            return Ok(GlobalEntry { term, proposal: Some(CheckpointProposal { time_ms, cut }) });
+            let proposal = self.is_mergeable(&cut).then_some(CheckpointProposal { time_ms, cut });
+            return Ok(GlobalEntry { term, proposal });
         };
         let entry = view.global.uncommitted.get(offset as usize).cloned();
         entry.ok_or_else(|| io::Error::other(format!("global entry {index} is not stored")))

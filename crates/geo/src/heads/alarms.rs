@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use zledger_types::{Alarm, Control, Genesis, Lane, Now, RegionId, RegionView};
+use zledger_types::{
+    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Lane, Now, RegionId, RegionView,
+};
 
 use crate::message::Message;
 use crate::output::Outputs;
@@ -44,6 +46,11 @@ impl Alarms {
         self.is_named[region.index()] || self.is_named[self.region.index()]
     }
 
+    /// Returns whether an alarm names any region.
+    pub fn has_alarm(&self) -> bool {
+        self.is_named.contains(&true)
+    }
+
     /// Stops the channels with `alarm.region`, or all channels if that is this region.
     pub fn raise(&mut self, alarm: impl Into<Arc<Alarm>>) {
         let alarm = alarm.into();
@@ -64,6 +71,12 @@ impl Alarms {
             self.schedule_broadcast();
         }
         self.unproposed.push(alarm);
+    }
+
+    /// Stops the channels with the region of a head that is invalid, or has wrong channel totals.
+    pub fn raise_invalid_head(&mut self, certified: Arc<CertifiedHead>) {
+        let (region, kind) = (certified.head.region, AlarmKind::InvalidHead);
+        self.raise(Alarm { region, kind, evidence: vec![certified], proof: None });
     }
 
     /// Adopts another region's alarm if its evidence is valid.

@@ -1,9 +1,12 @@
 //! The recent heads of one other region.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use zledger_types::{Alarm, AlarmKind, AlarmProof, CertifiedHead, PrefixProof, Tree};
+
+use crate::GatewayStore;
 
 /// About 4 s of heads under load, which exceeds the delay of a relayed copy.
 const MAX_PROVEN_COUNT: usize = 256;
@@ -115,6 +118,31 @@ impl Chain {
             self.unproven.remove(index);
         }
         Ok(())
+    }
+
+    /// Returns an alarm if one head commits to this region's checkpoints, of which `store` has
+    /// `checkpoint_count`, and another to different ones. The proof comes from this region's own
+    /// tree, so a region that committed checkpoints on two forks cannot withhold it.
+    pub fn find_checkpoint_fork(
+        &self,
+        checkpoint_count: u64,
+        store: &impl GatewayStore,
+    ) -> io::Result<Option<Alarm>> {
+        if self.unproven.is_empty() {
+            return Ok(None);
+        }
+        let get_size = |certified: &CertifiedHead| certified.head.checkpoints.size;
+        let proven = self.proven.iter().rfind(|it| get_size(it) <= checkpoint_count);
+        let heads = self.unproven.iter().map(|relayed| &relayed.certified).chain(proven);
+        for new in heads.clone().filter(|new| get_size(new) <= checkpoint_count) {
+            for old in heads.clone().filter(|old| (1..get_size(new)).contains(&get_size(old))) {
+                let proof = store.prove_prefix(Tree::Checkpoints, get_size(old), get_size(new))?;
+                if let Err(alarm) = check_prefix(Tree::Checkpoints, old, new, Some(&proof)) {
+                    return Ok(Some(alarm));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn find_proven(&self, height: u64) -> Option<&Arc<CertifiedHead>> {

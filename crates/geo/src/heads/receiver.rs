@@ -1,14 +1,17 @@
 //! Verifies the heads of all other regions, and proposes to record them.
 
+use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    Alarm, AlarmKind, CertifiedHead, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
+    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
 };
 
 use super::alarms::Alarms;
 use super::certificates::CertificateCache;
 use super::chain::Chain;
+use crate::GatewayStore;
+use crate::amounts::are_flows_supplied;
 use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate, get_tree_sizes, list_trees};
 use crate::output::Outputs;
 
@@ -17,6 +20,11 @@ use crate::output::Outputs;
 const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
 /// The same while they do not.
 const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
+/// The interval between comparisons of unproven heads with this region's checkpoints.
+const FORK_CHECK_INTERVAL_MS: u64 = 1000;
+/// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
+/// the peer's alarm before it raises its own.
+const OVERSTATEMENT_DELAY_MS: u64 = 3000;
 
 /// "Recorded" includes what is proposed and not yet committed, since no later command overtakes it.
 pub(crate) struct HeadReceiver {
@@ -26,6 +34,7 @@ pub(crate) struct HeadReceiver {
     origins: Vec<Origin>,
     /// The highest recorded head of each other region.
     recorded: Cut,
+    next_fork_check_ms: u64,
     pub alarms: Alarms,
 }
 
@@ -38,6 +47,8 @@ struct Origin {
     anchor: Option<Arc<CertifiedHead>>,
     next_record_ms: u64,
     session: SessionState,
+    /// A head that consumed more money than this region supplied, and when its alarm is due.
+    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
 }
 
 /// The progress of the verification of the current session.
@@ -64,6 +75,7 @@ impl HeadReceiver {
                 anchor: peer.anchor.clone(),
                 next_record_ms: 0,
                 session: SessionState::Opened,
+                overstated: None,
             }
         });
         Self {
@@ -71,6 +83,7 @@ impl HeadReceiver {
             certificates: CertificateCache::new(genesis.clone()),
             origins: origins.collect(),
             recorded: view.foreign_heads.clone(),
+            next_fork_check_ms: 0,
             alarms: Alarms::new(genesis.clone(), region, view),
         }
     }
@@ -136,7 +149,7 @@ impl HeadReceiver {
             return false;
         }
         match chain.check_extension(&certified, list_trees(self.region).into_iter().zip(proofs)) {
-            Ok(true) if self.admit_dependencies(view, &certified.head, &dependencies) => {
+            Ok(true) if self.admit_dependencies(view, &certified, &dependencies) => {
                 self.origins[index].chain.push_proven(&certified);
                 return true;
             }
@@ -168,7 +181,7 @@ impl HeadReceiver {
         is_admitted
     }
 
-    /// Returns whether the anchor covers `transfer_count` transfers of the region's `stream`, after
+    /// Returns the anchor if it covers `transfer_count` transfers of the region's `stream`, after
     /// recording a new one if necessary.
     pub fn acquire_anchor(
         &mut self,
@@ -176,21 +189,48 @@ impl HeadReceiver {
         (region, stream): (RegionId, Stream),
         transfer_count: u64,
         outputs: &mut Outputs,
-    ) -> bool {
+    ) -> Option<Arc<CertifiedHead>> {
         let own_index = self.region.index();
         let is_covering = |certified: &&Arc<CertifiedHead>| {
             certified.head.channels[own_index].get_count(stream) >= transfer_count
         };
         let origin = &self.origins[region.index()];
-        if origin.anchor.as_ref().filter(is_covering).is_some() {
-            return true;
+        if let Some(anchor) = origin.anchor.as_ref().filter(is_covering) {
+            return Some(anchor.clone());
         }
         let latest = origin.chain.get_recordable().filter(is_covering).cloned();
-        latest.map(|latest| self.record_head(now, latest, outputs)).is_some()
+        latest.inspect(|latest| self.record_head(now, latest.clone(), outputs))
+    }
+
+    /// Raises an alarm about each region whose heads commit to two chains of checkpoints.
+    pub fn poll_checkpoint_forks(
+        &mut self,
+        now: Now,
+        checkpoint_count: u64,
+        store: &impl GatewayStore,
+    ) -> io::Result<()> {
+        if now.monotonic_ms() < self.next_fork_check_ms {
+            return Ok(());
+        }
+        self.next_fork_check_ms = now.monotonic_ms() + FORK_CHECK_INTERVAL_MS;
+        for (region, Origin { chain, .. }) in (0..).map(RegionId).zip(&self.origins) {
+            if !self.alarms.is_stopped(region)
+                && let Some(alarm) = chain.find_checkpoint_fork(checkpoint_count, store)?
+            {
+                self.alarms.raise(alarm);
+            }
+        }
+        Ok(())
     }
 
     /// Proposes new alarms, and the heads whose record interval has passed.
     pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
+        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
+            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
+                self.alarms.raise_invalid_head(certified.clone());
+            }
+        }
         self.alarms.poll_output(now, outputs);
         for region in (0..self.origins.len() as u8).map(RegionId) {
             if !self.alarms.is_stopped(region)
@@ -225,13 +265,7 @@ impl HeadReceiver {
         }
         let region = certified.head.region;
         if !certified.head.is_valid(self.origins.len()) {
-            let evidence = vec![certified.clone()];
-            self.alarms.raise(Alarm {
-                region,
-                kind: AlarmKind::InvalidHead,
-                evidence,
-                proof: None,
-            });
+            self.alarms.raise_invalid_head(certified.clone());
             return false;
         }
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
@@ -244,9 +278,10 @@ impl HeadReceiver {
     fn admit_dependencies(
         &mut self,
         view: &RegionView,
-        head: &Head,
+        dependent: &Arc<CertifiedHead>,
         dependencies: &[Arc<CertifiedHead>],
     ) -> bool {
+        let head = &dependent.head;
         if dependencies.len() >= self.origins.len() {
             return false;
         }
@@ -259,26 +294,38 @@ impl HeadReceiver {
             }
             cut.raise(certified);
         }
-        let is_closed = self.is_closed(view, head, &cut);
+        let is_closed = self.check_closure(view, dependent, &cut);
         if is_closed {
             self.origins[head.region.index()].dependencies = cut;
         }
         is_closed
     }
 
-    /// Returns whether `cut` and `view` include every hold and outcome that `head` consumed. It is
-    /// false on a deposed leader, whose view is behind its region.
-    fn is_closed(&self, view: &RegionView, head: &Head, cut: &Cut) -> bool {
-        (0..).map(RegionId).zip(&head.channels).all(|(region, side)| {
-            let (sent_count, decided_count) = if region == self.region {
-                let peer = &view.peers[head.region.index()];
-                (peer.sent_count, peer.decided_count)
+    /// Returns whether `cut` and `view` include every hold and outcome that `certified` consumed,
+    /// by count and by amount. It is false on a deposed leader, whose view is behind its region.
+    fn check_closure(
+        &mut self,
+        view: &RegionView,
+        certified: &Arc<CertifiedHead>,
+        cut: &Cut,
+    ) -> bool {
+        let (index, empty) = (certified.head.region.index(), ChannelSummary::default());
+        (0..).map(RegionId).zip(&certified.head.channels).all(|(region, side)| {
+            let (sent_count, decided_count, flows) = if region == self.region {
+                let peer = &view.peers[index];
+                (peer.sent_count, peer.decided_count, &view.channels[index].flows)
             } else {
-                let other = cut.get_head(region).map(|it| &it.channels[head.region.index()]);
-                other.map_or((0, 0), |other| (other.sent_count, other.decided_count))
+                let other = cut.get_head(region).map_or(&empty, |it| &it.channels[index]);
+                (other.sent_count, other.decided_count, &other.flows)
             };
-            self.alarms.is_stopped(region)
-                || (side.decided_count <= sent_count && side.resolved_count <= decided_count)
+            let has_counts =
+                side.decided_count <= sent_count && side.resolved_count <= decided_count;
+            let has_amounts = are_flows_supplied(&side.flows, flows);
+            // Of two other regions, either may be the one with the wrong totals.
+            if has_counts && !has_amounts && region == self.region {
+                self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
+            }
+            self.alarms.is_stopped(region) || (has_counts && has_amounts)
         })
     }
 }

@@ -1,20 +1,22 @@
 //! Receives one stream from one peer, and proposes its parcels in order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
 use zledger_types::{
     Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, MAX_PARCEL_SIZE, Now, Parcel,
-    ParcelProof, PeerView, RegionId, Stream, TreeHead,
+    ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
 };
 
 use super::get_profile;
-use crate::GatewayOutput;
+use crate::amounts::StreamTotals;
 use crate::heads::HeadReceiver;
 use crate::message::{Epoch, ParcelRange, StreamCursor};
 use crate::output::Outputs;
+use crate::{GatewayOutput, GatewayStore};
 
 /// Bounds the transfers that are proposed and not yet applied.
 const MAX_PROPOSED_TRANSFERS: u64 = 128 * MAX_PARCEL_SIZE as u64;
@@ -43,6 +45,8 @@ pub(crate) struct StreamReceiver {
     proposed_count: u64,
     /// The sequence number with which parcel `proposed_count` must start.
     next_sequence: u64,
+    /// Of the proposed parcels.
+    totals: StreamTotals,
 }
 
 /// Parcels that a proven head commits to.
@@ -57,9 +61,11 @@ impl StreamReceiver {
     pub fn new(
         (region, peer): (RegionId, RegionId),
         stream: Stream,
-        view: &PeerView,
+        view: &RegionView,
         epoch: Epoch,
     ) -> Self {
+        let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
+        let view = &view.peers[peer.index()];
         let (parcel_count, next_sequence) = get_applied_counts(view, stream);
         let mut receiver = Self {
             region,
@@ -73,6 +79,7 @@ impl StreamReceiver {
             verified: None,
             proposed_count: parcel_count,
             next_sequence,
+            totals,
         };
         if let Some(anchor) = &view.anchor {
             receiver.handle_proven_head(anchor);
@@ -122,9 +129,10 @@ impl StreamReceiver {
         now: Now,
         view: &PeerView,
         max_sequence: u64,
+        store: &impl GatewayStore,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
-    ) {
+    ) -> io::Result<()> {
         let (applied_parcels, applied_transfers) = get_applied_counts(view, self.stream);
         while self.proposed_count < applied_parcels + MAX_PROPOSED_PARCELS
             && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS
@@ -133,12 +141,25 @@ impl StreamReceiver {
         {
             let parcel = match result {
                 Ok(parcel) => parcel,
-                Err(alarm) => return heads.alarms.raise(alarm),
+                Err(alarm) => {
+                    heads.alarms.raise(alarm);
+                    break;
+                }
             };
             let (end_sequence, key) = (parcel.get_sequences().end, (self.peer, self.stream));
-            if end_sequence > max_sequence || !heads.acquire_anchor(now, key, end_sequence, outputs)
-            {
-                return;
+            if end_sequence > max_sequence {
+                break;
+            }
+            let Some(anchor) = heads.acquire_anchor(now, key, end_sequence, outputs) else { break };
+            match self.totals.add_parcel(&parcel, store) {
+                // Only a deposed leader finds a hold that it has not resolved discarded.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                result => result?,
+            }
+            let summary = &anchor.head.channels[self.region.index()];
+            if !self.totals.matches_summary(summary, end_sequence) {
+                heads.alarms.raise_invalid_head(anchor);
+                break;
             }
             (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
             outputs.push(GatewayOutput::Propose(match parcel {
@@ -146,6 +167,7 @@ impl StreamReceiver {
                 Parcel::Outcomes(parcel) => Command::DeliverOutcomes(self.peer, parcel),
             }));
         }
+        Ok(())
     }
 
     /// Returns parcel `proposed_count`, after verifying the next range if necessary.

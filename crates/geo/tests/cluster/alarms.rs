@@ -72,18 +72,18 @@ fn submit_transfers(cluster: &mut Cluster, destination: usize, count: usize) {
 }
 
 /// Makes regions 0 and 1 credit holds of different forks, each while it is cut off from the other
-/// for `duration_ms`.
-fn deliver_two_forks(cluster: &mut Cluster, duration_ms: u64) {
+/// for its duration.
+fn deliver_two_forks(cluster: &mut Cluster, first_ms: u64, second_ms: u64) {
     rewrite_history(cluster, |cluster| {
         cluster.network.isolate_region(1);
         submit_transfers(cluster, 0, 3);
         cluster.run_until(1000, |it| it.regions[0].view.peers[FAULTY].decided_count == 3);
-        cluster.run_for(duration_ms);
+        cluster.run_for(first_ms);
         cluster.network.isolate_region(0);
     });
     submit_transfers(cluster, 1, 2);
     cluster.run_until(8000, |it| it.regions[1].view.peers[FAULTY].decided_count == 2);
-    cluster.run_for(duration_ms);
+    cluster.run_for(second_ms);
     assert!((0..3).all(|region| get_alarm_kind(cluster, region).is_none()));
 }
 
@@ -185,7 +185,7 @@ fn region_that_missed_the_lost_history_adopts_the_alarm() {
 #[test]
 fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
     let mut cluster = Cluster::start();
-    deliver_two_forks(&mut cluster, 0);
+    deliver_two_forks(&mut cluster, 0, 0);
     cluster.network.cut_links(|_, high| high == FAULTY);
     cluster.run_until(5000, |cluster| get_alarm_kind(cluster, 0).is_some());
     cluster.network.heal_links();
@@ -200,18 +200,71 @@ fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
     assert_eq!((totals.issued, totals.available), (available.into(), available.into()));
 }
 
-/// Two quorums of regions intersect only in the faulty one, so no protocol prevents this.
+/// Requires checkpoints in both honest regions that cover their present heights, with equal cuts.
+#[track_caller]
+fn check_checkpoints_resume(cluster: &mut Cluster) {
+    let get_latest = |cluster: &Cluster, region: usize| {
+        cluster.regions[region].view.global.latest_checkpoint.clone().unwrap()
+    };
+    let heights = [0, 1].map(|region| cluster.regions[region].view.height);
+    cluster.run_until(20_000, |cluster| {
+        let [first, second] = [0, 1].map(|region| get_latest(cluster, region));
+        first.number == second.number
+            && first.cut.0[..FAULTY] == second.cut.0[..FAULTY]
+            && (0..2).all(|index| first.cut.get_height(RegionId(index as u8)) > heights[index])
+    });
+}
+
+/// Two quorums of regions intersect only in the faulty one, so no protocol prevents the divergence.
 #[test]
-fn channels_continue_after_each_fork_committed_checkpoints() {
+fn checkpoints_resume_after_each_fork_committed_some() {
+    let mut base_count = 0;
+    for seed in 0..24 {
+        let mut cluster = Cluster::new(3, 200, seed);
+        cluster.step_ms = 20;
+        cluster.run_for(5000);
+        cluster.allow_divergent_checkpoints();
+        let durations_ms = [0, 1500, 4000, 8000, 30_000];
+        let [first_ms, second_ms] = [seed, seed / 5].map(|it| durations_ms[it as usize % 5]);
+        deliver_two_forks(&mut cluster, first_ms, second_ms);
+        cluster.network.heal_links();
+        cluster.run_until(5000, |it| (0..3).all(|region| get_alarm_kind(it, region).is_some()));
+        for _ in 0..seed % 4 {
+            cluster.run_for(700);
+            cluster.change_leader(seed as usize / 4 % 2);
+        }
+        check_checkpoints_resume(&mut cluster);
+        let kind = get_alarm_kind(&cluster, 0).unwrap();
+        check_alarm(&mut cluster, 0, kind);
+        let [first, second] = [0, 1].map(|region| cluster.regions[region].view.global.base);
+        assert_eq!(first, second);
+        base_count += u32::from(first.number > 0);
+    }
+    assert!(base_count >= 12, "only {base_count} runs diverged");
+}
+
+/// No counter of either fork contradicts the other, and the faulty region proves nothing.
+#[test]
+fn region_that_committed_two_checkpoint_chains_is_named_in_its_absence() {
     let mut cluster = Cluster::start();
     cluster.allow_divergent_checkpoints();
-    deliver_two_forks(&mut cluster, 8000);
-    cluster.network.heal_links();
-    cluster.run_until(5000, |it| (0..3).all(|region| get_alarm_kind(it, region).is_some()));
-    cluster.submit_transfer(0, 1);
-    cluster.submit_transfer(1, 0);
-    cluster.run_for(20_000);
-    assert!(cluster.regions[..2].iter().all(|region| region.is_drained()));
+    rewrite_history(&mut cluster, |cluster| {
+        cluster.network.isolate_region(1);
+        cluster.run_for(8000);
+        cluster.network.isolate_region(0);
+    });
+    cluster.run_for(25_000);
+    cluster.network.cut_links(|_, _| true);
+    // A new leader has only the last head of the second fork.
+    cluster.change_leader(1);
+    cluster.run_for(4000);
+    cluster.network.isolate_region(FAULTY);
+    check_checkpoints_resume(&mut cluster);
+    for region in &cluster.regions[..FAULTY] {
+        let alarm = region.view.peers[FAULTY].alarm.clone().unwrap();
+        assert!(matches!(alarm.proof, Some(AlarmProof::Prefix(Tree::Checkpoints, _))));
+        alarm.verify(&region.config.genesis).unwrap();
+    }
 }
 
 #[test]
@@ -233,6 +286,55 @@ fn parcel_that_the_state_machine_would_ignore_raises_an_alarm() {
     for edit in edits {
         let alarm = check_alarm(&mut edit_parcels(edit), 0, AlarmKind::InvalidHead);
         assert!(matches!(alarm.proof, Some(AlarmProof::Parcels(_))));
+    }
+}
+
+/// Checks that region 0 stops the faulty one without moving money, and that checkpoints continue.
+#[track_caller]
+fn check_totals_alarm(cluster: &mut Cluster) {
+    let get_counts = |cluster: &Cluster| {
+        let peer = &cluster.regions[0].view.peers[FAULTY];
+        (peer.decided_count, peer.resolved_count)
+    };
+    let counts = get_counts(cluster);
+    cluster.run_until(5000, |cluster| get_alarm_kind(cluster, 0) == Some(AlarmKind::InvalidHead));
+    cluster.submit_transfer(0, 1);
+    cluster.run_for(2000);
+    assert_eq!(get_counts(cluster), counts);
+    assert!(cluster.regions[1].view.peers[0].alarm.is_none());
+    check_checkpoints_resume(cluster);
+}
+
+#[test]
+fn holds_whose_amounts_differ_from_the_head_are_refused() {
+    let edits: [ParcelEdit; 3] = [
+        |parcels| parcels[1].transfers[0].amount = Amount::new(1000).unwrap(),
+        |parcels| {
+            parcels[1].transfers.iter_mut().for_each(|it| it.amount = Amount::new(1).unwrap())
+        },
+        |parcels| parcels[1].transfers[1].currency = "EUR".parse().unwrap(),
+    ];
+    edits.into_iter().for_each(|edit| check_totals_alarm(&mut edit_parcels(edit)));
+}
+
+#[test]
+fn outcomes_whose_amounts_differ_from_the_head_are_refused() {
+    /// Changes the amount credited from region 0, and keeps the head balanced.
+    fn shift_credited_amount(head: &mut Head, offset: i8) {
+        for (currency, flows) in &mut head.channels[0].flows {
+            let available = &mut head.totals.get_mut(currency).unwrap().available;
+            *available = available.strict_add_signed(offset.into());
+            flows.credited.amount = flows.credited.amount.strict_add_signed(offset.into());
+        }
+    }
+    let edits: [fn(&mut Head); 2] =
+        [|head| shift_credited_amount(head, -1), |head| shift_credited_amount(head, 1)];
+    for edit in edits {
+        let mut cluster = Cluster::start();
+        cluster.exclude_region(FAULTY);
+        cluster.regions[FAULTY].head_edit = edit;
+        cluster.submit_transfer(0, FAULTY);
+        check_totals_alarm(&mut cluster);
     }
 }
 

@@ -98,6 +98,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
         view: RegionView {
             height: 0,
             peers: vec![PeerView::default(); region_count],
+            channels: vec![ChannelView::default(); region_count],
             foreign_heads: Cut::new(region_count),
             global: GlobalState::default(),
             readable_checkpoint: 0,

@@ -80,9 +80,9 @@ impl Checker {
         }
         for checkpoint in &execution.checkpoints {
             let hash = checkpoint.compute_hash();
+            checkpoint.cut.reconcile().expect("a checkpoint is a consistent cut");
             let first_hash = self.checkpoint_hashes.entry(checkpoint.number).or_insert_with(|| {
                 checkpoint.cut.iter().for_each(|head| head.verify(&self.genesis).unwrap());
-                checkpoint.cut.reconcile().expect("a checkpoint is a consistent cut");
                 hash
             });
             let is_expected = *first_hash == hash || self.is_divergence_allowed;

@@ -25,6 +25,7 @@ struct Files {
     /// For each peer, the hold parcels below this index are discarded.
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
+    checkpoint_tree: MemoryTree,
 }
 
 impl History {
@@ -33,6 +34,7 @@ impl History {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
         files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
+        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
         files.first_hold_indexes = ledger.get_first_unresolved_parcels();
     }
 
@@ -97,6 +99,7 @@ impl GatewayStore for History {
         let files = self.0.borrow();
         let source = match tree {
             Tree::Blocks => &files.headers,
+            Tree::Checkpoints => &files.checkpoint_tree,
             Tree::Stream(peer, stream) => &files.streams[&(peer, stream)].1,
         };
         let Ok(proof) = PrefixProof::create(source, old_size, new_size);

@@ -43,6 +43,8 @@ pub struct Region {
     pub pending: Block,
     /// Applied to the holds for region 0 at the next seal. Heads then commit to the result.
     pub parcel_edit: Option<ParcelEdit>,
+    /// Applied to every head before it is certified.
+    pub head_edit: fn(&mut Head),
     history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
@@ -74,6 +76,7 @@ impl Region {
             is_replay_paused: false,
             pending: Block::default(),
             parcel_edit: None,
+            head_edit: |_| {},
             deposed: None,
             sealed_at_ms: 0,
             has_open_parcels: true,
@@ -159,6 +162,7 @@ impl Region {
             }
             let mut head = seal.head.clone();
             head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
+            (self.head_edit)(&mut head);
             self.cut.raise(&self.certify_head(head));
             self.gateway.handle_head(now, self.cut.clone());
         }
