@@ -155,7 +155,7 @@ fn generate_settings(random: &mut Random) -> Settings {
         link.max_hold_down_ms = random.draw_uniform(2000..=20_000);
         link.relapse_decay_ms = random.draw_uniform(2000..=20_000);
         link.flush_age_ms = random.draw_uniform(1000..=8000);
-        link.max_buffered_count = random.choose_item(&[20, 1_000_000, 1_000_000]);
+        link.max_buffered_count = random.choose_item(&[40, 1_000_000, 1_000_000]);
     }
     let initial_segment_bytes = random.draw_logarithmic(4 << 10..=64 << 10);
     Settings {

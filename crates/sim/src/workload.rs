@@ -134,9 +134,10 @@ impl World {
         let Operation::Submit(requests, _) = operation else { return false };
         let [Request::Transfer(transfer)] = &requests[..] else { return false };
         let link = (transfer.debit_account.region(), transfer.credit_account.region());
-        let open_count = self.checker.count_open_holds(|from, to| (from, to) == link) as u64;
+        let open_count = self.checker.count_open_holds(|from, to| (from, to) == link);
+        // A region has one bank, whose share is half of the outbox.
         !self.is_link_up(link.0, link.1)
-            && open_count >= self.scenario.settings.link.max_buffered_count
+            && 2 * (open_count + 1) > self.scenario.settings.link.max_buffered_count
     }
 
     pub fn retry_job(&mut self, job: Job) {

@@ -236,13 +236,13 @@ async fn large_lookups_and_reads_of_evicted_blocks_are_correct_during_writes() {
 }
 
 #[tokio::test]
-async fn full_outbox_refuses_only_new_transfers_to_its_region() {
+async fn full_outbox_share_refuses_only_new_transfers_of_its_bank_to_its_region() {
     const LIMIT: u64 = 5;
     let cluster = TestCluster::start_with_options(&["sg", "fra", "va"], 1, |options| {
-        options.link_settings.max_buffered_count = LIMIT;
+        options.link_settings.max_buffered_count = 2 * LIMIT;
     })
     .await;
-    for account in ["sg:1:1", "sg:1:2", "fra:2:1", "va:2:1"] {
+    for account in ["sg:1:1", "sg:1:2", "sg:2:1", "fra:2:1", "va:2:1"] {
         cluster.open_account(account, 100).await;
     }
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
@@ -263,6 +263,10 @@ async fn full_outbox_refuses_only_new_transfers_to_its_region() {
     assert_outcome(&bank.send_transfer(&local).await.unwrap(), Settled, None);
     assert_outcome(&bank.send_transfer(&held[0]).await.unwrap(), Held, None);
     cluster.settle_transfer("sg:1:1", "va:2:1", 1).await;
+    let other_bank = cluster.get_client("bank-2").with_retries(false);
+    let admitted = [(); 2].map(|()| build_transfer("sg:2:1", "fra:2:1", 1));
+    other_bank.send_transfers(&admitted, ReceiptMode::Shared).await.unwrap();
+    assert_eq!(cluster.get_balances("sg:2:1").await, (98, 2));
 
     cluster.controller.heal(None, false).await.unwrap();
     cluster.send_transfer(&refused).await;

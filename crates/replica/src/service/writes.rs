@@ -51,7 +51,7 @@ impl<P: Ports> Service<P> {
             let (known, submission) =
                 self.read_blocks(bank, requests.len(), |reader| look_up(requests, reader)).await?;
             self.check_disk_limit(&submission.requests)?;
-            self.check_channels(&submission.requests)?;
+            self.check_channels(bank, &submission.requests)?;
             let result = if submission.requests.is_empty() {
                 // The status of a resent transfer must be current, like any other read.
                 self.read_state(deadline_us, |_| Ok(Vec::new())).await?
@@ -101,20 +101,19 @@ impl<P: Ports> Service<P> {
         Ok(())
     }
 
-    /// Refuses new transfers to a region whose outbox is full, or whose channel is stopped, so that
-    /// the hold could never end. Local transfers are unaffected.
-    fn check_channels(&self, requests: &[Request]) -> Result<(), ServiceError> {
+    /// Refuses new transfers to a region whose channel is stopped, so that the hold could never
+    /// end, and those beyond the bank's share of its outbox. Local transfers are unaffected.
+    fn check_channels(&self, bank: BankId, requests: &[Request]) -> Result<(), ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
         let get_name = |region: RegionId| &context.genesis.regions()[region.index()].name;
-        let destinations = requests.iter().filter_map(|request| match request {
-            Request::Transfer(transfer) => Some(transfer.credit_account.region()),
-            _ => None,
-        });
-        for region in destinations.filter(|&region| region != context.region()) {
-            let Some(peer) = view.peers.get(region.index()) else { continue };
-            if let Some(alarm) =
-                peer.alarm.as_ref().or(view.peers[context.region().index()].alarm.as_ref())
-            {
+        for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
+            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(it) if it.credit_account.region() == region);
+            let new_count = requests.iter().filter(is_for_region).count() as u64;
+            if new_count == 0 {
+                continue;
+            }
+            let get_alarm = |region: RegionId| view.peers[region.index()].alarm.as_ref();
+            if let Some(alarm) = get_alarm(region).or(get_alarm(context.region())) {
                 return Err(ServiceError::Unavailable(format!(
                     "the channel to {} is stopped by an alarm about {}",
                     get_name(region),
@@ -123,9 +122,11 @@ impl<P: Ports> Service<P> {
             }
             let limit =
                 view.administration.link.unwrap_or(context.settings.link).max_buffered_count;
-            if peer.sent_count - peer.resolved_count >= limit {
+            if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
                 return Err(ServiceError::Overloaded(format!(
-                    "the outbox for {} has reached max_buffered_count, {limit} transfers",
+                    "bank {} has used its share of the outbox for {}, whose max_buffered_count \
+                     is {limit} transfers",
+                    bank.0,
                     get_name(region)
                 )));
             }

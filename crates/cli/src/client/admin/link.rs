@@ -33,7 +33,7 @@ declare_arguments! {
     max_hold_down_ms: "The longest hold-down",
     relapse_decay_ms: "Each period of this length without a mode change cancels one relapse",
     flush_age_ms: "Flush an autonomous link that answers probes when a hold is this old",
-    max_buffered_count: "Refuse new transfers to a region while this many are buffered for it",
+    max_buffered_count: "The capacity of the outbox for one region, of which one bank gets at most half",
 }
 
 /// Changes the given thresholds, and keeps each region's others.
