@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::RegionName;
+use crate::{Amount, Currency, RegionName};
 
 /// A replica's own state. It is served without a quorum, so it may be stale.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +25,12 @@ pub struct Status {
     pub term: u64,
     /// The height of the last applied block.
     pub height: u64,
+    /// The number of ready replicas that the region needs to accept writes.
+    #[serde(default)]
+    pub quorum_size: u8,
+    /// The age in milliseconds of the last applied sealed block. A leader seals at least once a
+    /// second, so the rest is this replica's lag.
+    pub head_age_ms: Option<u64>,
     /// Whether the replica is caught up and knows a leader.
     pub ready: bool,
     /// What the replica waits for, if it is not ready.
@@ -32,6 +39,8 @@ pub struct Status {
     pub has_background_work: bool,
     /// The number of the latest checkpoint that the replica knows, or 0.
     pub checkpoint: u64,
+    /// The age of that checkpoint in milliseconds.
+    pub checkpoint_age_ms: Option<u64>,
     /// The checkpoint at which accounts of other regions are read, or 0.
     pub readable_checkpoint: u64,
     /// Conditions that need an operator.
@@ -40,6 +49,10 @@ pub struct Status {
     pub links: BTreeMap<RegionName, Link>,
     /// The condition of the replica's data directory.
     pub storage: Storage,
+    /// When the `replica` and `authority` certificates that the process uses expire.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub certificate_expiries: BTreeMap<String, Timestamp>,
 }
 
 /// The condition of a replica's data directory.
@@ -47,6 +60,9 @@ pub struct Status {
 pub struct Storage {
     /// The free space of its file system.
     pub available_bytes: u64,
+    /// The free space below which new cross-region transfers are refused.
+    #[serde(default)]
+    pub min_available_bytes: u64,
     /// Whether new cross-region transfers are refused for lack of space.
     pub is_low_on_space: bool,
     /// The complete passes of the background scrub since the process started.
@@ -57,6 +73,13 @@ pub struct Storage {
     pub last_damage: Option<String>,
     /// The finding that keeps the replica out of its region until its directory is replaced.
     pub quarantine: Option<String>,
+}
+
+impl Storage {
+    /// Returns how many bytes can be written before new cross-region transfers are refused.
+    pub fn get_headroom_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.min_available_bytes)
+    }
 }
 
 /// A replica's role in regional consensus.
@@ -88,8 +111,17 @@ pub struct Link {
     pub mode: LinkMode,
     /// The measured round-trip time in milliseconds, if known.
     pub rtt_ms: Option<u32>,
+    /// Whether datagrams from the other region arrive. Only the leader knows. The values at the
+    /// two ends of a failed link show its direction.
+    pub is_receiving: Option<bool>,
     /// Outgoing transfers that are not yet final: `sent_count - resolved_count`.
     pub buffered_count: u64,
+    /// The sums of their amounts, as of the last sealed block.
+    #[serde(default)]
+    pub buffered_amounts: BTreeMap<Currency, Amount>,
+    /// The `buffered_count` at which new transfers to the other region are refused.
+    #[serde(default)]
+    pub max_buffered_count: u64,
     /// Outgoing transfers held so far.
     pub sent_count: u64,
     /// Outgoing transfers released or refunded so far.

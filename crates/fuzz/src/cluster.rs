@@ -128,7 +128,7 @@ impl Cluster {
         request.extensions_mut().insert(principal);
         let Member { router, replica, .. } = &mut self.members[index];
         let router = router.get_or_insert_with(|| {
-            let backend = Arc::new(ServiceBackend(replica.service.clone()));
+            let backend = Arc::new(ServiceBackend(replica.service.clone(), Default::default()));
             zledger_http::create_router(backend, self.genesis.clone(), Vec::new())
         });
         let call = TowerToHyperService::new(router.clone()).call(request);

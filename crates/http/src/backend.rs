@@ -4,9 +4,10 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
-    FeedPage, Hash, HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof,
-    Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
-    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof, PublishedCheckpoint,
+    PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request,
+    ServiceError, SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId,
+    TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -18,6 +19,11 @@ impl<T, F: Future<Output = Result<T, ServiceError>> + Send> Reply<T> for F {}
 pub trait Backend: Send + Sync + 'static {
     /// Returns the replica's own state, without consulting any other replica.
     fn get_status(&self) -> ReplicaStatus;
+
+    /// Returns what the process knows about its certificates and sockets.
+    fn get_host_status(&self) -> HostStatus {
+        HostStatus::default()
+    }
 
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;

@@ -1,132 +1,175 @@
 //! Prometheus metrics. No label names a bank or an account, because every role can read them.
+//!
+//! Every series has the labels `region` and `replica`, so that the alert rules depend on no label
+//! of the scrape configuration. Apart from the request metrics, each is a field of the status.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use axum::http::StatusCode;
-use prometheus_client::{
-    encoding::{EncodeLabelSet, text},
-    metrics::{
-        counter::Counter,
-        family::Family,
-        gauge::Gauge,
-        histogram::{Histogram, exponential_buckets},
-    },
-    registry::Registry,
+use prometheus::{
+    CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
+    TextEncoder, core::Collector, exponential_buckets,
 };
 use zledger_api::{Link, LinkMode, ReplicaRole, Status};
 
-pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct RequestLabels {
-    route: String,
-    status: u16,
-}
+/// A metric's name, its help text, and the function that reads its value, if it has one. A name
+/// that ends in `_total` is a counter, and any other a gauge.
+type Definition<Source> = (&'static str, &'static str, fn(&Source) -> Option<f64>);
 
-type GaugeFamily = Family<Vec<(&'static str, String)>, Gauge<u64, AtomicU64>>;
-type LinkGauge = (&'static str, &'static str, fn(&Link) -> Option<u64>);
-
-const LINK_GAUGES: [LinkGauge; 8] = [
-    ("rtt_milliseconds", "Median round trip", |link| link.rtt_ms.map(u64::from)),
-    ("buffered_transfers", "Outgoing transfers not yet final", |link| Some(link.buffered_count)),
-    ("sent_transfers", "Outgoing transfers held", |link| Some(link.sent_count)),
-    ("resolved_transfers", "Outgoing transfers now final", |link| Some(link.resolved_count)),
-    ("refunded_transfers", "Outgoing transfers refunded", |link| Some(link.refunded_count)),
-    ("received_transfers", "Incoming transfers decided", |link| Some(link.received_count)),
-    ("oldest_held_age_milliseconds", "Age of the oldest hold", |link| link.oldest_held_age_ms),
-    ("autonomous_entries", "Entries into autonomous mode", |link| Some(link.autonomous_entries)),
+#[rustfmt::skip]
+const REPLICA_METRICS: &[Definition<Status>] = &[
+    ("ready", "1 if the replica is caught up and knows a leader", |it| Some(it.ready.into())),
+    ("leader", "1 if the replica leads", |it| Some((it.role == ReplicaRole::Leader).into())),
+    ("quorum_size", "Replicas that the region needs to commit", |it| Some(it.quorum_size.into())),
+    ("term", "Regional consensus term", |it| Some(it.term as f64)),
+    ("height", "Last applied block", |it| Some(it.height as f64)),
+    ("head_age_seconds", "Age of the last applied seal", |it| it.head_age_ms.map(convert_ms)),
+    ("checkpoint", "Latest checkpoint", |it| Some(it.checkpoint as f64)),
+    ("checkpoint_age_seconds", "Age of the latest checkpoint", |it| it.checkpoint_age_ms.map(convert_ms)),
+    ("readable_checkpoint", "Checkpoint of remote reads", |it| Some(it.readable_checkpoint as f64)),
+    ("alarms", "Active alarms", |it| Some(it.alarms.len() as f64)),
+    ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),
+    ("disk_headroom_bytes", "Free disk space above the limit", |it| Some(it.storage.get_headroom_bytes() as f64)),
+    ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),
+    ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
+    ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
+    ("quarantined", "1 if the replica is quarantined", |it| Some(it.storage.quarantine.is_some().into())),
 ];
 
+#[rustfmt::skip]
+const LINK_METRICS: &[Definition<Link>] = &[
+    ("link_rtt_seconds", "Median round trip", |it| it.rtt_ms.map(|ms| convert_ms(ms.into()))),
+    ("link_receiving", "1 if the leader receives datagrams from the peer", |it| it.is_receiving.map(f64::from)),
+    ("link_buffered_transfers", "Outgoing transfers not yet final", |it| Some(it.buffered_count as f64)),
+    ("link_max_buffered_transfers", "Backlog at which new transfers are refused", |it| Some(it.max_buffered_count as f64)),
+    ("link_oldest_held_age_seconds", "Age of the oldest hold, or 0", |it| Some(it.oldest_held_age_ms.map_or(0.0, convert_ms))),
+    ("link_sent_transfers_total", "Outgoing transfers held", |it| Some(it.sent_count as f64)),
+    ("link_resolved_transfers_total", "Outgoing transfers now final", |it| Some(it.resolved_count as f64)),
+    ("link_refunded_transfers_total", "Outgoing transfers refunded", |it| Some(it.refunded_count as f64)),
+    ("link_received_transfers_total", "Incoming transfers decided", |it| Some(it.received_count as f64)),
+    ("link_autonomous_entries_total", "Entries into autonomous mode", |it| Some(it.autonomous_entries as f64)),
+];
+
+fn convert_ms(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1000.0
+}
+
 pub(crate) struct Metrics {
-    requests: Family<RequestLabels, Counter>,
-    latencies: Family<RequestLabels, Histogram>,
+    labels: HashMap<String, String>,
+    requests: IntCounterVec,
+    request_durations: HistogramVec,
+    transfer_durations: Histogram,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
-        let create_histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
-        Self {
-            requests: Family::default(),
-            latencies: Family::new_with_constructor(create_histogram),
-        }
+    pub fn new(region: &str, replica: u8) -> Self {
+        Self::try_new(region, replica).expect("the definitions are valid")
+    }
+
+    fn try_new(region: &str, replica: u8) -> prometheus::Result<Self> {
+        let labels = [("region".into(), region.into()), ("replica".into(), replica.to_string())];
+        let labels = HashMap::from(labels);
+        let describe = |name, help| Opts::new(name, help).const_labels(labels.clone());
+        let requests = describe("http_requests_total", "Answered requests");
+        let request_durations = HistogramOpts {
+            common_opts: describe("http_request_duration_seconds", "Time to answer a request"),
+            buckets: exponential_buckets(0.000_25, 2.0, 16)?,
+        };
+        // Steps of 19 percent from 0.25 ms to 8 s resolve a rise of the p99 by half.
+        let transfer_durations = HistogramOpts {
+            common_opts: describe("transfer_duration_seconds", "Time to commit a single transfer"),
+            buckets: (0..=60)
+                .map(|i| (250.0 * (f64::from(i) / 4.0).exp2()).round() / 1e6)
+                .collect(),
+        };
+        Ok(Self {
+            requests: IntCounterVec::new(requests, &["route", "status"])?,
+            request_durations: HistogramVec::new(request_durations, &["route"])?,
+            transfer_durations: Histogram::with_opts(transfer_durations)?,
+            labels,
+        })
     }
 
     pub fn record_request(&self, route: &str, status: StatusCode, latency: Duration) {
-        let labels = RequestLabels { route: route.to_owned(), status: status.as_u16() };
-        self.requests.get_or_create(&labels).inc();
-        self.latencies.get_or_create(&labels).observe(latency.as_secs_f64());
+        self.requests.with_label_values(&[route, status.as_str()]).inc();
+        self.request_durations.with_label_values(&[route]).observe(latency.as_secs_f64());
+        // A refused request never reaches the log, and would make the latency look better.
+        if route == "/v1/transfers" && !status.is_client_error() {
+            self.transfer_durations.observe(latency.as_secs_f64());
+        }
     }
 
-    /// Encodes the request metrics and the gauges of `status` in the OpenMetrics text format.
+    /// Encodes the request metrics and the values of `status` in the Prometheus text format.
     pub fn encode_text(&self, status: &Status) -> String {
-        let mut registry = Registry::with_prefix("zledger");
-        registry.register("http_requests", "Answered requests", self.requests.clone());
-        let help = "Time from a request's headers to its reply";
-        registry.register("http_request_duration_seconds", help, self.latencies.clone());
-        register_replica_gauges(&mut registry, status);
-        register_alarm_gauges(&mut registry, status);
-        register_link_gauges(registry.sub_registry_with_prefix("link"), status);
-        let mut output = String::new();
-        text::encode(&mut output, &registry).expect("writing to a string cannot fail");
-        output
+        self.try_encode_text(status).expect("the definitions are valid")
     }
-}
 
-fn register_replica_gauges(registry: &mut Registry, status: &Status) {
-    let gauges = [
-        ("ready", "1 if the replica is ready", status.ready.into()),
-        ("leader", "1 if the replica leads", (status.role == ReplicaRole::Leader).into()),
-        ("term", "Regional consensus term", status.term),
-        ("height", "Last applied block", status.height),
-        ("checkpoint", "Latest checkpoint", status.checkpoint),
-        ("readable_checkpoint", "Checkpoint of remote reads", status.readable_checkpoint),
-        ("alarms", "Active alarms", status.alarms.len() as u64),
-        ("disk_available_bytes", "Free disk space", status.storage.available_bytes),
-        (
-            "disk_low",
-            "1 if free disk space is below the limit",
-            status.storage.is_low_on_space.into(),
-        ),
-        ("scrub_passes", "Complete passes of the scrub", status.storage.scrub_pass_count),
-        ("storage_damages", "Detections of damaged files", status.storage.damage_count),
-        (
-            "quarantined",
-            "1 if the replica is quarantined",
-            status.storage.quarantine.is_some().into(),
-        ),
-    ];
-    for (name, help, value) in gauges {
-        let gauge = Gauge::<u64, AtomicU64>::default();
-        gauge.set(value);
-        registry.register(name, help, gauge);
-    }
-}
-
-fn register_alarm_gauges(registry: &mut Registry, status: &Status) {
-    let family = GaugeFamily::default();
-    for alarm in &status.alarms {
-        let labels = vec![("region", alarm.region.to_string()), ("kind", alarm.kind.clone())];
-        family.get_or_create(&labels).set(1);
-    }
-    registry.register("alarm", "1 for each region that an alarm names", family);
-}
-
-fn register_link_gauges(registry: &mut Registry, status: &Status) {
-    for (name, help, get_value) in LINK_GAUGES {
-        let family = GaugeFamily::default();
-        for (region, link) in &status.links {
-            if let Some(value) = get_value(link) {
-                family.get_or_create(&vec![("region", region.to_string())]).set(value);
-            }
+    fn try_encode_text(&self, status: &Status) -> prometheus::Result<String> {
+        let registry = Registry::new_custom(Some("zledger".into()), None)?;
+        registry.register(Box::new(self.requests.clone()))?;
+        registry.register(Box::new(self.request_durations.clone()))?;
+        registry.register(Box::new(self.transfer_durations.clone()))?;
+        for family in self.collect_status(status)?.into_iter().chain(self.collect_links(status)?) {
+            registry.register(family)?;
         }
-        registry.register(name, help, family);
+        TextEncoder::new().encode_to_string(&registry.gather())
     }
-    let family = GaugeFamily::default();
-    for (region, link) in &status.links {
-        for mode in [LinkMode::Connected, LinkMode::Autonomous, LinkMode::Reconciling] {
-            let labels = vec![("region", region.to_string()), ("mode", mode.to_string())];
-            family.get_or_create(&labels).set((link.mode == mode).into());
+
+    fn collect_status(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let scalars = REPLICA_METRICS.iter().map(|&(name, help, get_value)| {
+            self.build_family(name, help, [], get_value(status).map(|value| ([], value)))
+        });
+        let alarms = status.alarms.iter().map(|it| ([it.kind.as_str(), it.region.as_str()], 1.0));
+        let help = "1 for each alarm, with the region that it is about";
+        let alarms = self.build_family("alarm", help, ["kind", "subject"], alarms);
+        let expiries = status.certificate_expiries.iter();
+        let expiries = expiries.map(|(name, time)| ([name.as_str()], time.as_second() as f64));
+        let (name, help) =
+            ("certificate_expiry_timestamp_seconds", "End of a certificate's validity");
+        scalars.chain([alarms, self.build_family(name, help, ["certificate"], expiries)]).collect()
+    }
+
+    fn collect_links(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let links = || status.links.iter().map(|(peer, link)| (peer.as_str(), link));
+        let scalars = LINK_METRICS.iter().map(|&(name, help, get_value)| {
+            let series = links().filter_map(|(peer, link)| Some(([peer], get_value(link)?)));
+            self.build_family(name, help, ["peer"], series)
+        });
+        let modes = [LinkMode::Connected, LinkMode::Autonomous, LinkMode::Reconciling];
+        let modes = modes.map(|mode| (mode, mode.to_string()));
+        let modes = links().flat_map(|(peer, link)| {
+            modes.iter().map(move |(mode, name)| ([peer, name], f64::from(link.mode == *mode)))
+        });
+        let modes =
+            self.build_family("link_mode", "1 for the current mode", ["peer", "mode"], modes);
+        let amounts = links().flat_map(|(peer, link)| {
+            link.buffered_amounts.iter().filter_map(move |(currency, amount)| {
+                Some(([peer, currency.as_str()], amount.parse().ok()?))
+            })
+        });
+        let help = "Sum of the outgoing transfers not yet final, in major units";
+        let amounts = self.build_family("link_buffered_value", help, ["peer", "currency"], amounts);
+        scalars.chain([modes, amounts]).collect()
+    }
+
+    fn build_family<'a, const N: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        label_names: [&str; N],
+        series: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) -> prometheus::Result<Box<dyn Collector>> {
+        let options = Opts::new(name, help).const_labels(self.labels.clone());
+        let series = series.into_iter();
+        if name.ends_with("_total") {
+            let family = CounterVec::new(options, &label_names)?;
+            series.for_each(|(labels, value)| family.with_label_values(&labels).inc_by(value));
+            return Ok(Box::new(family));
         }
+        let family = GaugeVec::new(options, &label_names)?;
+        series.for_each(|(labels, value)| family.with_label_values(&labels).set(value));
+        Ok(Box::new(family))
     }
-    registry.register("mode", "1 for the link's current mode", family);
 }

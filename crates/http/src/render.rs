@@ -12,9 +12,9 @@ use serde::Serialize;
 use zledger_api::{self as api, ProblemCode, StepKind};
 use zledger_types::{
     Account, AccountId, AccountStatus, Acknowledgement, Corridor, Currency, Event, EventProof,
-    Genesis, GlobalTotals, LinkMode, LinkStatus, Outcome, Position, PublishedCheckpoint,
-    PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId, ReplicaStatus,
-    RequestResult, Status, Tally, Transfer, TransferRecord, encoding::Format,
+    Genesis, GlobalTotals, HostStatus, LinkMode, LinkStatus, Outcome, Position,
+    PublishedCheckpoint, PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId,
+    ReplicaStatus, RequestResult, Status, Tally, Transfer, TransferRecord, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -155,7 +155,12 @@ impl Renderer {
         })
     }
 
-    pub fn render_status(&self, status: ReplicaStatus, api_urls: &[String]) -> api::Status {
+    pub fn render_status(
+        &self,
+        status: ReplicaStatus,
+        host: HostStatus,
+        api_urls: &[String],
+    ) -> api::Status {
         let render_alarm = |alarm: &Arc<zledger_types::Alarm>| api::Alarm {
             region: self.get_name(alarm.region),
             kind: alarm.kind.as_str().into(),
@@ -167,11 +172,16 @@ impl Renderer {
             kind: quarantine.kind.as_str().into(),
             evidence: Default::default(),
         });
-        let links = status.links.iter().map(|link| (self.get_name(link.region), render_link(link)));
+        let is_leader = status.leader == Some(status.replica);
+        let links = status.links.iter().map(|link| {
+            let is_receiving = is_leader.then(|| host.receiving_regions.contains(&link.region));
+            (self.get_name(link.region), render_link(link, is_receiving))
+        });
+        let expiries = host.certificate_expiries.iter();
         api::Status {
             region: self.get_name(status.region),
             replica: status.replica,
-            role: match status.leader == Some(status.replica) {
+            role: match is_leader {
                 true => api::ReplicaRole::Leader,
                 false => api::ReplicaRole::Follower,
             },
@@ -179,14 +189,18 @@ impl Renderer {
             leader_url: status.leader.and_then(|index| api_urls.get(usize::from(index)).cloned()),
             term: status.term,
             height: status.height,
+            quorum_size: status.quorum_size,
+            head_age_ms: status.head_age_ms,
             ready: status.waiting_for.is_none(),
             waiting_for: status.waiting_for,
             has_background_work: status.has_background_work,
             checkpoint: status.checkpoint,
+            checkpoint_age_ms: status.checkpoint_age_ms,
             readable_checkpoint: status.readable_checkpoint,
             alarms: status.alarms.iter().map(render_alarm).chain(own_alarm).collect(),
             storage: api::Storage {
                 available_bytes: storage.available_bytes,
+                min_available_bytes: storage.min_available_bytes,
                 is_low_on_space: storage.is_low_on_space,
                 scrub_pass_count: storage.scrub_pass_count,
                 damage_count: storage.damage_count,
@@ -194,6 +208,9 @@ impl Renderer {
                 quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
             },
             links: links.collect(),
+            certificate_expiries: expiries
+                .map(|&(name, ms)| (name.into(), convert_time(ms)))
+                .collect(),
         }
     }
 
@@ -297,7 +314,8 @@ fn render_totals(reconciliation: &Reconciliation) -> BTreeMap<api::Currency, api
     reconciliation.totals.iter().map(render_currency).collect()
 }
 
-fn render_link(link: &LinkStatus) -> api::Link {
+fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
+    let amounts = link.buffered_amounts.iter();
     api::Link {
         mode: match link.state.mode {
             LinkMode::Connected => api::LinkMode::Connected,
@@ -306,6 +324,11 @@ fn render_link(link: &LinkStatus) -> api::Link {
         },
         rtt_ms: link.rtt_ms,
         buffered_count: link.sent_count.saturating_sub(link.resolved_count),
+        is_receiving,
+        buffered_amounts: amounts
+            .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))
+            .collect(),
+        max_buffered_count: link.max_buffered_count,
         sent_count: link.sent_count,
         resolved_count: link.resolved_count,
         refunded_count: link.refunded_count,

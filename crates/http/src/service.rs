@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, ProblemCode};
-use zledger_types::{Genesis, Principal, ReceiptMode, RegionId, Request};
+use zledger_types::{Genesis, Principal, ReceiptMode, RegionId, ReplicaStatus, Request};
 
 use crate::{
     Backend,
@@ -45,7 +45,7 @@ pub(crate) struct Service<B> {
 
 impl<B: Backend> Service<B> {
     pub fn new(backend: Arc<B>, genesis: Arc<Genesis>, api_urls: Vec<String>) -> Self {
-        let region = backend.get_status().region;
+        let ReplicaStatus { region, replica, .. } = backend.get_status();
         Self {
             backend,
             region,
@@ -53,7 +53,7 @@ impl<B: Backend> Service<B> {
             api_urls,
             renderer: Renderer { genesis: genesis.clone(), region },
             pools: Pools::new(),
-            metrics: Metrics::new(),
+            metrics: Metrics::new(&genesis.regions()[region.index()].name, replica),
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
             page_queue: PageQueue::new(),
@@ -67,7 +67,8 @@ impl<B: Backend> Service<B> {
     }
 
     pub fn get_status(&self) -> api::Status {
-        self.renderer.render_status(self.backend.get_status(), &self.api_urls)
+        let (status, host) = (self.backend.get_status(), self.backend.get_host_status());
+        self.renderer.render_status(status, host, &self.api_urls)
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
-use zledger_types::{CertifiedHead, Genesis, RegionId, Signer};
+use zledger_types::{CertifiedHead, Genesis, Head, RegionId, Signer};
 
 use crate::history::History;
 use crate::{Health, Settings};
@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub consensus_status: Mutex<Status>,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
+    /// The head of the last executed seal.
+    pub executed_head: Mutex<Option<Head>>,
     /// The highest head that this replica certified as a leader.
     pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
     pub is_writing_snapshot: AtomicBool,

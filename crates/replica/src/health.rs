@@ -195,6 +195,7 @@ impl Health {
         let identity = self.identity.lock();
         StorageStatus {
             available_bytes: self.available_bytes.load(Ordering::Relaxed),
+            min_available_bytes: self.min_available_bytes,
             is_low_on_space: self.is_low_on_space(),
             scrub_pass_count: self.scrub_pass_count.load(Ordering::Relaxed),
             damage_count: identity.damage_count,

@@ -97,6 +97,7 @@ impl<P: Ports> Replica<P> {
             mirror: mirror_reader,
             consensus_status: Mutex::new(consensus.get_status()),
             round_trips_ms: Mutex::default(),
+            executed_head: Mutex::default(),
             certified_head: Mutex::default(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),

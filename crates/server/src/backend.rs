@@ -7,17 +7,23 @@ use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
-    FeedPage, Hash, HeaderProof, Position, PrefixProof, PublishedCheckpoint, PublishedProof,
-    Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request, SignedStatement,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof, PublishedCheckpoint,
+    PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request,
+    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
+use crate::HostMonitor;
+
 /// Serves the HTTP API from a replica.
-pub struct ServiceBackend<P>(pub Service<P>);
+pub struct ServiceBackend<P>(pub Service<P>, pub HostMonitor);
 
 impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     fn get_status(&self) -> ReplicaStatus {
         self.0.get_status()
+    }
+
+    fn get_host_status(&self) -> HostStatus {
+        self.1.get_status()
     }
 
     fn get_leader(&self) -> Option<u8> {

@@ -6,6 +6,7 @@
 
 mod attestation;
 mod backend;
+mod host;
 mod marker;
 mod peers;
 mod ports;
@@ -28,6 +29,7 @@ use zledger_types::{Genesis, PublicKey, Signer};
 
 pub use crate::attestation::attest_disk;
 pub use crate::backend::ServiceBackend;
+pub use crate::host::HostMonitor;
 use crate::marker::MarkerFile;
 use crate::peers::PeerNetwork;
 pub use crate::peers::read_frame;
@@ -78,6 +80,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let (senders, receivers) = ports::create_queues();
     let (peer_network, peer_queues) = PeerNetwork::new(config, genesis.clone(), signer.region)?;
     let wan = wan::start(config, &genesis, &signer, senders.gateway.clone())?;
+    let host = HostMonitor::new(config, wan.clone())?;
     let ports = ServerPorts::new(senders, peer_queues, wan, marker_file);
     let defaults = Settings::default();
     let settings = Settings {
@@ -130,7 +133,11 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         let listener = (TcpListener::bind(config.api_address).await)
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
         let mut terminate = signal(SignalKind::terminate())?;
-        tokio::spawn(zledger_http::serve(listener, options, Arc::new(ServiceBackend(service))));
+        tokio::spawn(zledger_http::serve(
+            listener,
+            options,
+            Arc::new(ServiceBackend(service, host)),
+        ));
         tracing::info!(%config.api_address, "serving");
         let wait_for_failure = async {
             prepare_restart(failures.recv().await.context("every thread ended")?, &*disk).await

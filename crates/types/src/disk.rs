@@ -92,6 +92,8 @@ impl QuarantineKind {
 pub struct StorageStatus {
     /// The free space of its file system.
     pub available_bytes: u64,
+    /// The free space below which new cross-region transfers are refused.
+    pub min_available_bytes: u64,
     /// Whether new cross-region transfers are refused for lack of space.
     pub is_low_on_space: bool,
     /// The complete passes of the scrub since the start.

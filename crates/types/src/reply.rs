@@ -1,12 +1,13 @@
 //! What a replica answers to the API layer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Alarm, Checkpoint, Hash, LinkState, Position, Reason, Receipt, RegionId, Transfer,
-    TransferProof,
+    Account, Alarm, Checkpoint, Currency, Hash, LinkState, Position, Reason, Receipt, RegionId,
+    Transfer, TransferProof,
 };
 
 /// The current status of a recorded request.
@@ -113,6 +114,12 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// The height of the last executed block.
     pub height: u64,
+    /// The number of replicas that the region needs to commit.
+    pub quorum_size: u8,
+    /// The age of the last executed seal.
+    pub head_age_ms: Option<u64>,
+    /// The age of the latest checkpoint.
+    pub checkpoint_age_ms: Option<u64>,
     /// What the replica waits for before it is ready, or `None` if it is ready.
     pub waiting_for: Option<String>,
     /// Whether a snapshot, index merge or mirror catch-up is in progress.
@@ -129,8 +136,17 @@ pub struct ReplicaStatus {
     pub storage: crate::StorageStatus,
 }
 
+/// What a replica's process knows about its certificates and sockets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HostStatus {
+    /// On the leader, the regions from which datagrams arrive.
+    pub receiving_regions: Vec<RegionId>,
+    /// The name of each certificate in use, and the Unix time in milliseconds at which it expires.
+    pub certificate_expiries: Vec<(&'static str, u64)>,
+}
+
 /// The state of the link to one other region.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkStatus {
     /// The other region.
     pub region: RegionId,
@@ -148,6 +164,10 @@ pub struct LinkStatus {
     pub received_count: u64,
     /// The age of the oldest unresolved hold.
     pub oldest_held_age_ms: Option<u64>,
+    /// The sums of the unresolved holds at the last executed seal, in minor units.
+    pub buffered_amounts: BTreeMap<Currency, u128>,
+    /// See [`LinkSettings::max_buffered_count`](crate::LinkSettings::max_buffered_count).
+    pub max_buffered_count: u64,
     /// The operator's limit on the transfers from the region.
     pub drain_limit: Option<crate::DrainLimit>,
 }

@@ -33,7 +33,7 @@ pub(crate) async fn get_status<B: Backend>(State(service): Shared<B>, _: Query) 
 /// Reads this replica's metrics.
 #[utoipa::path(
     get, path = "/metrics",
-    responses((status = OK, description = "OpenMetrics text", content_type = "application/openmetrics-text"))
+    responses((status = OK, description = "The Prometheus text format", content_type = "text/plain"))
 )]
 pub(crate) async fn get_metrics<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
     let text = service.metrics.encode_text(&service.get_status());

@@ -209,11 +209,13 @@ async fn monitoring_routes_follow_the_status() {
     get("/healthz").await.unwrap();
     let metrics = String::from_utf8(get("/metrics").await.unwrap().into()).unwrap();
     for line in [
-        r#"zledger_http_requests_total{route="/readyz",status="503"} 1"#,
-        r#"zledger_http_request_duration_seconds_count{route="/v1/status",status="200"} 1"#,
-        r#"zledger_link_buffered_transfers{region="fra"} 7"#,
-        r#"zledger_link_mode{region="fra",mode="autonomous"} 1"#,
-        "zledger_ready 0",
+        r#"zledger_http_requests_total{region="sg",replica="1",route="/readyz",status="503"} 1"#,
+        r#"zledger_http_request_duration_seconds_count{region="sg",replica="1",route="/v1/status"} 1"#,
+        r#"zledger_link_buffered_transfers{peer="fra",region="sg",replica="1"} 7"#,
+        r#"zledger_link_buffered_value{currency="EUR",peer="fra",region="sg",replica="1"} 125.5"#,
+        r#"zledger_checkpoint_age_seconds{region="sg",replica="1"} 1.5"#,
+        r#"zledger_link_mode{mode="autonomous",peer="fra",region="sg",replica="1"} 1"#,
+        r#"zledger_ready{region="sg",replica="1"} 0"#,
     ] {
         assert!(metrics.lines().any(|actual| actual == line), "no {line} in {metrics}");
     }

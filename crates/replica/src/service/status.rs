@@ -1,8 +1,9 @@
 //! The replica's own status, which needs no quorum.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use zledger_types::{LinkStatus, ReplicaStatus};
+use zledger_types::{ChannelSummary, Currency, LinkStatus, ReplicaStatus};
 
 use super::Service;
 use crate::Ports;
@@ -21,6 +22,9 @@ impl<P: Ports> Service<P> {
         let context = &self.context;
         let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
         let (round_trips_ms, now) = (context.round_trips_ms.lock().clone(), self.ports.now());
+        let head = context.executed_head.lock().clone();
+        let link_settings = view.administration.link.unwrap_or(context.settings.link);
+        let get_age_ms = |time_ms| now.unix_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let links =
             peers.filter(|(region, _)| *region != context.region()).map(|(region, peer)| {
@@ -32,9 +36,11 @@ impl<P: Ports> Service<P> {
                     resolved_count: peer.resolved_count,
                     refunded_count: peer.refunded_count,
                     received_count: peer.decided_count,
-                    oldest_held_age_ms: peer
-                        .oldest_held_time_ms
-                        .map(|time_ms| now.unix_ms.saturating_sub(time_ms)),
+                    oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
+                    buffered_amounts: (head.as_ref())
+                        .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
+                        .unwrap_or_default(),
+                    max_buffered_count: link_settings.max_buffered_count,
                     drain_limit: view.administration.get_drain_limit(region, now.unix_ms),
                 }
             });
@@ -50,6 +56,10 @@ impl<P: Ports> Service<P> {
             leader: consensus.leader.filter(|_| !context.health.has_failed()),
             term: consensus.term,
             height: context.history.get_height(),
+            quorum_size: context.replica_count() / 2 + 1,
+            head_age_ms: head.as_ref().map(|head| get_age_ms(head.time_ms)),
+            checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
+                .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
             has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             checkpoint: view.global.get_checkpoint_number(),
@@ -78,4 +88,11 @@ impl<P: Ports> Service<P> {
                 .then(|| "a certified head that confirms its stored state".to_owned()),
         }
     }
+}
+
+fn sum_buffered_amounts(channel: &ChannelSummary) -> BTreeMap<Currency, u128> {
+    let flows = channel.flows.iter();
+    flows
+        .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))
+        .collect()
 }

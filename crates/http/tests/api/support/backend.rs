@@ -116,6 +116,8 @@ impl Backend for MemoryBackend {
             refunded_count: 1,
             received_count: 3,
             oldest_held_age_ms: None,
+            buffered_amounts: [("EUR".parse().unwrap(), 12_550)].into(),
+            max_buffered_count: 100,
             drain_limit: None,
         };
         ReplicaStatus {
@@ -125,6 +127,9 @@ impl Backend for MemoryBackend {
             term: 1,
             height: state.log.len() as u64,
             waiting_for: state.leader.is_none().then(|| "a leader".into()),
+            quorum_size: 2,
+            head_age_ms: Some(40),
+            checkpoint_age_ms: Some(1500),
             has_background_work: false,
             storage: Default::default(),
             checkpoint: state.checkpoint,
