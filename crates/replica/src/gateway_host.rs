@@ -146,6 +146,7 @@ impl GatewayHost {
         view: Arc<RegionView>,
         ports: &impl Ports,
     ) -> io::Result<()> {
+        *self.context.executed_head.lock() = Some(head.clone());
         let (signed, cut) = self.certifier.sign(head, view.foreign_heads.clone())?;
         if let Some(leader) =
             self.context.get_leader().filter(|&leader| leader != self.context.replica())
