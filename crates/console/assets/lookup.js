@@ -1,0 +1,89 @@
+// Renders the result of a transfer lookup.
+
+import { createBadge, createElement, createFieldList, createNotice, createTable } from "./dom.js";
+import { formatAmount, formatCount, MISSING } from "./format.js";
+
+/** @import { LookupResult, Transfer, Verdict, Verified } from "./types.js" */
+
+const STATUS_TONES = /** @type {const} */ ({
+  settled: "good",
+  held: "active",
+  refunded: "warning",
+  rejected: "warning",
+});
+
+/** @param {LookupResult} result */
+export function createLookupResult({ matches, errors }) {
+  if (matches.length + errors.length === 0) {
+    return [createNotice("neutral", "Not found", "No region has this transfer.")];
+  }
+  return [
+    ...errors.map((error) => createNotice("warning", "Not searched", error)),
+    ...matches.map(({ transfer, proof }) =>
+      createElement(
+        "div",
+        "columns",
+        createTransferFields(transfer),
+        createElement("div", "", ...createVerdict(transfer, proof)),
+      ),
+    ),
+  ];
+}
+
+/** @param {Transfer} transfer */
+function createTransferFields(transfer) {
+  const { region, height, index } = transfer.position;
+  const reason = transfer.reason ? ` (${transfer.reason})` : "";
+  return createFieldList("fields", {
+    Status: createBadge(STATUS_TONES[transfer.status], transfer.status + reason),
+    Amount: `${formatAmount(transfer.amount)} ${transfer.currency}`,
+    "Debit account": createElement("code", "", transfer.debit_account),
+    "Credit account": createElement("code", "", transfer.credit_account),
+    // The element keeps a right-to-left override in a bank's text from reordering its neighbors.
+    Reference: createElement("bdi", "", transfer.reference ?? MISSING),
+    "Recorded in": `${region}, height ${formatCount(height)}, index ${index}`,
+  });
+}
+
+/**
+ * @param {Transfer} transfer
+ * @param {Verdict} proof
+ */
+function createVerdict(transfer, proof) {
+  switch (proof.verdict) {
+    case "verified":
+      return createVerifiedProof(transfer, proof);
+    case "unavailable":
+      return [createNotice("neutral", "No proof yet", proof.cause)];
+    case "invalid":
+      return [createNotice("critical", "Invalid proof", proof.cause)];
+  }
+}
+
+/**
+ * @param {Transfer} transfer
+ * @param {Verified} proof
+ */
+function createVerifiedProof(transfer, { proven, root_sources, document }) {
+  const sentences = [
+    `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
+    `Its root was read from ${root_sources.join(", ")}.`,
+    ...proven.unavailable_regions.map((name) => `The decision in ${name} could not be fetched.`),
+  ];
+  const rows = proven.steps.map((step) => [
+    step.kind,
+    step.region,
+    formatCount(step.height),
+    String(step.index),
+  ]);
+  const download = Object.assign(createElement("a", "", "Download the proof"), {
+    download: `proof-${transfer.id}.json`,
+    href: `data:application/json,${encodeURIComponent(JSON.stringify(document))}`,
+  });
+  return [
+    createNotice("good", "Proof verified", sentences.join(" ")),
+    createTable(["Step", "Region"], ["Height", "Index"], rows),
+    createElement("p", "", "Root ", createElement("code", "", proven.root)),
+    createElement("p", "", download),
+  ];
+}

@@ -1,0 +1,104 @@
+// Polls the console process, and connects the page's controls.
+
+import { drawChart } from "./chart.js";
+import { createElement, createNotice, getElement, updateElement } from "./dom.js";
+import { formatTime } from "./format.js";
+import { createLookupResult } from "./lookup.js";
+import { renderOverview } from "./overview.js";
+
+/** @import { LookupResult, State } from "./types.js" */
+
+const POLL_INTERVAL_MS = 500;
+const MIN_CHART_PERIOD_MS = 30_000;
+const STATE_TIMEOUT_MS = 5000;
+const LOOKUP_TIMEOUT_MS = 60_000;
+
+/** Moves the token out of the address bar, into storage that only this tab and origin can read. */
+function storeToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token === null) return;
+  sessionStorage.setItem("token", token);
+  history.replaceState(null, "", location.pathname);
+}
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} parameters
+ * @param {number} timeoutMs
+ * @returns {Promise<unknown>}
+ */
+async function fetchDocument(path, parameters, timeoutMs) {
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(timeoutMs),
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+/** @param {unknown} error */
+function describeError(error) {
+  return error instanceof Error ? error.message : String(error);
+}
+
+async function refreshState() {
+  const windowSeconds = /** @type {HTMLSelectElement} */ (getElement("window")).value;
+  const reply = await fetchDocument(
+    "api/state",
+    { window_seconds: windowSeconds },
+    STATE_TIMEOUT_MS,
+  );
+  const state = /** @type {State} */ (reply);
+  updateElement(
+    "identity",
+    `ledger ${state.ledger.slice(0, 12)} · ${state.credential} · read-only`,
+  );
+  updateElement("updated", `as of ${formatTime(state.overview.time)} UTC`);
+  renderOverview(state);
+  const keys = Object.keys(state.history).map((name, index) =>
+    createElement("span", `key series-${index}`, name),
+  );
+  updateElement("legend", ...keys);
+  const endMs = Date.parse(state.overview.time);
+  const startMs = Object.values(state.history)[0]?.[0]?.time_ms ?? endMs;
+  const period = { endMs, lengthMs: Math.max(endMs - startMs, MIN_CHART_PERIOD_MS) };
+  drawChart("backlog-chart", state.history, "buffered_count", period);
+  drawChart("latency-chart", state.history, "local_p99_ms", period);
+}
+
+/** Old figures must not pass for current ones, so a failed poll dims them. */
+async function pollState() {
+  const failure = await refreshState().then(() => null, describeError);
+  getElement("live").classList.toggle("stale", failure !== null);
+  getElement("connection").hidden = failure === null;
+  updateElement("connection", failure === null ? "" : `No current data: ${failure}`);
+  setTimeout(pollState, POLL_INTERVAL_MS);
+}
+
+/** @param {SubmitEvent} event */
+async function submitLookup(event) {
+  event.preventDefault();
+  const form = /** @type {HTMLFormElement} */ (event.currentTarget);
+  const button = /** @type {HTMLButtonElement} */ (form.querySelector("button"));
+  const fields = new FormData(form);
+  const [id, bank] = [String(fields.get("transfer")).trim(), String(fields.get("bank"))];
+  button.disabled = true;
+  updateElement("lookup-result");
+  try {
+    const result = await fetchDocument(
+      "api/transfer",
+      bank ? { id, bank } : { id },
+      LOOKUP_TIMEOUT_MS,
+    );
+    updateElement("lookup-result", ...createLookupResult(/** @type {LookupResult} */ (result)));
+  } catch (error) {
+    updateElement("lookup-result", createNotice("critical", "Lookup failed", describeError(error)));
+  } finally {
+    button.disabled = false;
+  }
+}
+
+storeToken();
+addEventListener("hashchange", storeToken);
+getElement("lookup").addEventListener("submit", submitLookup);
+await pollState();
