@@ -9,7 +9,7 @@ use zledger_types::{AccountId, RemoteAccount};
 use crate::store::Contents;
 
 /// Where [`MirrorReader::verify_next`] continues. The default is the start.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct MirrorCursor {
     layer_index: usize,
     page_index: usize,

@@ -61,7 +61,7 @@ impl Maintenance {
     pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
-            scrub: Scrub::new(context.history.get_height() > 0),
+            scrub: Scrub::new(&*disk, context.history.get_height() > 0),
             next_scrub_us: 0,
             context,
             disk,

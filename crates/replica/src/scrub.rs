@@ -4,16 +4,22 @@
 //! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
 //! with the header chain, whose end the replica has compared with a certified head.
 
+mod position;
+
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use serde::{Deserialize, Serialize};
+use zledger_consensus::{Entry, LogSource};
 use zledger_merkle::{Frontier, NodeSource};
 use zledger_mirror::MirrorCursor;
 use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
+use self::position::{load_position, remove_position, store_position};
 use crate::context::Context;
 use crate::history::{HashedFile, report_rewritten_block};
 
@@ -24,13 +30,21 @@ const BLOCK_COST_BYTES: u64 = 2048;
 const EVENT_COST_BYTES: u64 = 64;
 /// One step ends once it has read this much.
 const STEP_BYTES: u64 = 64 << 10;
+/// The position is stored each time this much has been verified.
+const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
+/// One read of the log returns at most this many entries, and about `STEP_BYTES`.
+const MAX_BATCH_ENTRIES: u64 = 1024;
 
 /// What one pass verifies, in order.
+#[derive(Serialize, Deserialize)]
 enum Stage {
     Log(ScrubCursor),
     Blocks {
         end_height: u64,
         chain: Chain,
+        /// The log entries after `chain` that were read ahead.
+        #[serde(skip)]
+        entries: VecDeque<Entry>,
     },
     /// The item `item_index` of each derived file other than the blocks.
     Items {
@@ -38,12 +52,13 @@ enum Stage {
         end_index: u64,
     },
     Index(ScrubCursor),
-    Snapshot(Option<SnapshotReader>),
+    Snapshot(#[serde(skip)] Option<SnapshotReader>),
     Mirror(MirrorCursor),
     Headers,
 }
 
 /// The headers that were verified in this pass.
+#[derive(Serialize, Deserialize)]
 struct Chain {
     headers: Frontier,
     last_hash: Hash,
@@ -54,12 +69,31 @@ pub(crate) struct Scrub {
     stage: Stage,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
     has_failed: bool,
+    /// Whether the pass began in an earlier process.
+    is_resumed: bool,
+    /// The bytes verified in this pass and process, and their count when the position was stored.
+    verified_bytes: u64,
+    stored_at_bytes: u64,
     pub has_snapshot: bool,
 }
 
 impl Scrub {
-    pub fn new(has_snapshot: bool) -> Self {
-        Self { stage: Stage::Log(ScrubCursor::default()), has_failed: false, has_snapshot }
+    pub fn new(disk: &dyn Disk, has_snapshot: bool) -> Self {
+        let position = load_position(disk);
+        let is_resumed = position.is_some();
+        let stage = match position {
+            // The start has just verified the snapshot, by loading it.
+            Some(Stage::Snapshot(_)) => Stage::Mirror(MirrorCursor::default()),
+            position => position.unwrap_or(Stage::Log(ScrubCursor::default())),
+        };
+        Self {
+            stage,
+            has_failed: false,
+            is_resumed,
+            verified_bytes: 0,
+            stored_at_bytes: 0,
+            has_snapshot,
+        }
     }
 
     /// Returns the number of bytes verified, or `None` if the scrub should pause.
@@ -80,13 +114,27 @@ impl Scrub {
                 Err(_) => return Ok(Some(STEP_BYTES)),
                 Ok(Some(count)) => byte_count += count.max(ITEM_COST_BYTES),
                 Ok(None) if self.begin_next_stage(context) => {}
-                Ok(None) => {
-                    context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
-                    return Ok(None);
-                }
+                Ok(None) => return Ok(self.finish_pass(context, &**disk).then_some(byte_count)),
             }
         }
+        self.verified_bytes += byte_count;
+        if self.verified_bytes >= self.stored_at_bytes + POSITION_INTERVAL_BYTES {
+            self.stored_at_bytes = self.verified_bytes;
+            // A full disk must not stop the scrub.
+            _ = store_position(&**disk, &self.stage);
+        }
         Ok(Some(byte_count))
+    }
+
+    /// Returns whether the next pass begins at once, because this one has not seen all that may
+    /// have happened to the files while the replica was down.
+    fn finish_pass(&mut self, context: &Context, disk: &dyn Disk) -> bool {
+        context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
+        if self.is_resumed || self.stored_at_bytes > 0 {
+            _ = remove_position(disk);
+        }
+        (self.verified_bytes, self.stored_at_bytes) = (0, 0);
+        std::mem::take(&mut self.is_resumed)
     }
 
     /// Returns `false` if the next stage is the first of a pass. The end of each stage is fixed at
@@ -95,10 +143,13 @@ impl Scrub {
         let history = &context.history;
         self.stage = match self.stage {
             Stage::Log(_) => {
-                let durable_index = context.consensus_status.lock().durable_index;
                 let last_hash = context.genesis.id();
                 let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
-                Stage::Blocks { end_height: history.get_height().min(durable_index), chain }
+                Stage::Blocks {
+                    end_height: get_stored_height(context),
+                    chain,
+                    entries: VecDeque::new(),
+                }
             }
             Stage::Blocks { .. } => {
                 let hashed = history.files.list_parcel_and_checkpoint_files();
@@ -123,9 +174,19 @@ impl Scrub {
         let history = &context.history;
         match &mut self.stage {
             Stage::Log(cursor) => history.log.verify_next(cursor),
-            Stage::Blocks { end_height, chain } => (chain.headers.size() < *end_height)
-                .then(|| verify_next_block(context, chain))
-                .transpose(),
+            Stage::Blocks { end_height, chain, entries } => {
+                if entries.is_empty() {
+                    // After a restart, the blocks above the snapshot may not be executed again yet.
+                    let first = chain.headers.size() + 1;
+                    let end = (*end_height).min(get_stored_height(context)) + 1;
+                    let end = end.min(first + MAX_BATCH_ENTRIES);
+                    *entries = history.log.read_entries(first, end, STEP_BYTES)?.into();
+                }
+                let Some(entry) = entries.front() else { return Ok(None) };
+                let byte_count = verify_next_block(context, chain, entry)?;
+                entries.pop_front();
+                Ok(Some(byte_count))
+            }
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
                 let byte_count = verify_items(context, *item_index)?;
                 *item_index += 1;
@@ -157,9 +218,14 @@ impl Scrub {
     }
 }
 
-fn verify_next_block(context: &Context, chain: &mut Chain) -> io::Result<u64> {
+/// Returns the height of the last block that is both executed and durable.
+fn get_stored_height(context: &Context) -> u64 {
+    context.history.get_height().min(context.consensus_status.lock().durable_index)
+}
+
+fn verify_next_block(context: &Context, chain: &mut Chain, entry: &Entry) -> io::Result<u64> {
     let (index, tree) = (chain.headers.size(), &context.history.files.blocks.tree);
-    let stored = context.history.read_stored_block(index + 1)?;
+    let stored = context.history.read_results(entry)?;
     stored.get_tree()?;
     let (block, header) = (&stored.block, &stored.record.header);
     let time_ms = chain.time_ms.max(block.time_ms);

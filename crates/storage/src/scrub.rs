@@ -4,7 +4,7 @@
 ///
 /// Files are renamed and removed concurrently, so a call can fail on intact data. A failed call
 /// does not advance the cursor, and only a repeated failure shows damage.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct ScrubCursor {
     pub(crate) file_id: u64,
     pub(crate) block_index: u64,

@@ -48,6 +48,7 @@ pub enum Tag {
     BlockPage = 38,
     CheckpointPage = 39,
     ReplayState = 40,
+    ScrubPosition = 75,
     SegmentBoundary = 90,
     PostingPage = 91,
     StatementCursor = 92,

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
-use zledger_consensus::LogSource;
+use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
@@ -137,13 +137,12 @@ impl History {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }
-        self.read_stored_block(height).map(Arc::new)
+        self.read_results(&self.log.read_entries(height, height + 1, 0)?[0]).map(Arc::new)
     }
 
-    /// Reads the executed block at `height`, whose entry must be durable, without the cache.
-    pub fn read_stored_block(&self, height: u64) -> io::Result<ExecutedBlock> {
-        let record = self.files.blocks.records.read(height - 1)?;
-        ExecutedBlock::decode(&self.log.read_entries(height, height + 1, 0)?[0], &record)
+    /// Reads the stored results of the executed block in `entry`, without the cache.
+    pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
+        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

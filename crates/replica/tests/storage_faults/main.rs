@@ -225,6 +225,26 @@ fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
 }
 
 #[test]
+fn replica_that_restarts_often_finishes_a_scrub_pass() {
+    let mut region = Region::create(1, 20);
+    region.settings.scrub_bytes_per_second = 0;
+    region.kill(0);
+    region.start(0);
+    region.run_for(1_200_000);
+    region.settings.scrub_bytes_per_second = 1 << 20;
+    let count_passes = |_: &usize| {
+        region.kill(0);
+        region.start(0);
+        region.run_for(2500);
+        region.get_status(0).storage.scrub_pass_count
+    };
+    let pass_counts: Vec<_> = [0; 8].iter().map(count_passes).collect();
+    assert_eq!(pass_counts[0], 0, "a pass must outlast one process");
+    assert!(pass_counts.contains(&1), "{pass_counts:?}");
+    region.check_history();
+}
+
+#[test]
 fn read_that_finds_damage_fails_and_starts_the_repair() {
     let mut region = Region::create(3, 300);
     region.settings.scrub_bytes_per_second = 0;

@@ -230,6 +230,8 @@ impl Index {
             return Ok(None);
         };
         let start = if run.id == cursor.file_id { cursor.block_index.max(1) } else { 1 };
+        // After a restart, a stored cursor's id can belong to a shorter run.
+        let start = start.min(run.page_count);
         let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
         Run::open(&**disk, name, (run.id, run.page_count))?.verify_pages(start..end)?;
         cursor.advance(run.id, end, run.page_count);

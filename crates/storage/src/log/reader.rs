@@ -109,6 +109,8 @@ impl LogReader {
         } else {
             segment.file.get_length()? / SECTOR_SIZE as u64 - 1
         };
+        // A stored cursor can be beyond a tail that a power loss dropped.
+        let start = start.min(sector_count);
         let end = sector_count.min(start + SCRUB_SECTOR_COUNT);
         if sequence < active_sequence && end == sector_count {
             segment.read_seal()?;
