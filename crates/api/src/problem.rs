@@ -60,6 +60,8 @@ pub enum ProblemCode {
     Unavailable,
     /// 503: the write may or may not take effect; resend it with the same id.
     OutcomeUnknown,
+    /// 503: an alarm has stopped the channel with the other region, so no retry can succeed.
+    ChannelStopped,
     /// 500: the replica failed to serve the request.
     #[serde(other)]
     InternalError,
@@ -80,6 +82,7 @@ impl ProblemCode {
             Self::Overloaded => (429, "Overloaded"),
             Self::Unavailable => (503, "Unavailable"),
             Self::OutcomeUnknown => (503, "Outcome unknown"),
+            Self::ChannelStopped => (503, "Channel stopped"),
             Self::InternalError => (500, "Internal error"),
         }
     }

@@ -69,7 +69,12 @@ impl Call {
             // These refusals depend on the time of the attempt, so an earlier one may have passed.
             Error::Refused(problem)
                 if is_uncertain
-                    && matches!(problem.code, ProblemCode::Overloaded | ProblemCode::Forbidden) =>
+                    && matches!(
+                        problem.code,
+                        ProblemCode::Overloaded
+                            | ProblemCode::Forbidden
+                            | ProblemCode::ChannelStopped
+                    ) =>
             {
                 Error::OutcomeUnknown(problem.to_string())
             }
@@ -191,6 +196,7 @@ fn classify_response(response: &Response<Bytes>, is_write: bool) -> Failure {
         ProblemCode::Unavailable | ProblemCode::RequestTimeout => {
             Failure::Transient { cause: problem.to_string(), may_have_applied: false }
         }
+        ProblemCode::ChannelStopped => Failure::Refused(problem),
         _ if status.is_client_error() => Failure::Refused(problem),
         _ if status == StatusCode::INTERNAL_SERVER_ERROR && !is_write => Failure::Refused(problem),
         _ => Failure::Transient { cause: problem.to_string(), may_have_applied: true },

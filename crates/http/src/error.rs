@@ -50,6 +50,7 @@ impl From<ServiceError> for Error {
             ServiceError::Unavailable(_) => ProblemCode::Unavailable,
             ServiceError::UnknownOutcome(_) => ProblemCode::OutcomeUnknown,
             ServiceError::Overloaded(_) => ProblemCode::Overloaded,
+            ServiceError::Stopped(_) => ProblemCode::ChannelStopped,
             ServiceError::NotFound(_) => ProblemCode::NotFound,
         };
         Self::new(code, error)

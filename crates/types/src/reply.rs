@@ -187,4 +187,8 @@ pub enum ServiceError {
     /// The checkpoint or transfer does not exist, or the checkpoint does not cover it (HTTP 404).
     #[error("{0}")]
     NotFound(String),
+    /// Nothing was changed, and no later attempt can succeed, because an alarm has stopped the
+    /// channel with the other region (HTTP 503).
+    #[error("{0}")]
+    Stopped(String),
 }

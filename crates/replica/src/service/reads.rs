@@ -51,7 +51,7 @@ impl<P: Ports> Service<P> {
         let view = context.history.get_view();
         if view.peers[id.region().index()].alarm.is_some() {
             let cause = "the account's region is stopped by an alarm";
-            return Err(ServiceError::Unavailable(cause.to_owned()));
+            return Err(ServiceError::Stopped(cause.to_owned()));
         }
         let checkpoint = view.readable_checkpoint;
         if checkpoint < min_checkpoint.max(1) {

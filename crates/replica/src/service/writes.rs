@@ -30,7 +30,9 @@ impl<P: Ports> Service<P> {
         }
         .await;
         result.map_err(|error| match error {
-            ServiceError::Unavailable(cause) | ServiceError::Overloaded(cause)
+            ServiceError::Unavailable(cause)
+            | ServiceError::Overloaded(cause)
+            | ServiceError::Stopped(cause)
                 if may_be_recorded =>
             {
                 ServiceError::UnknownOutcome(cause)
@@ -114,7 +116,7 @@ impl<P: Ports> Service<P> {
             }
             let get_alarm = |region: RegionId| view.peers[region.index()].alarm.as_ref();
             if let Some(alarm) = get_alarm(region).or(get_alarm(context.region())) {
-                return Err(ServiceError::Unavailable(format!(
+                return Err(ServiceError::Stopped(format!(
                     "the channel to {} is stopped by an alarm about {}",
                     get_name(region),
                     get_name(alarm.region)
