@@ -1,4 +1,4 @@
-//! Global checkpoints and the reconciliation report.
+//! Global checkpoints.
 
 use std::collections::BTreeMap;
 
@@ -49,45 +49,4 @@ pub struct Totals {
     pub held: Amount,
     /// The sum of cross-region transfers that were sent and neither credited nor refunded.
     pub in_flight: Amount,
-}
-
-/// Every cross-region flow as of the latest checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Reconciliation {
-    /// The checkpoint's number.
-    pub checkpoint: u64,
-    /// The checkpoint's root, in hex.
-    pub root: String,
-    /// One row for each source, destination and currency with at least one transfer.
-    pub channels: Vec<ChannelReport>,
-    /// The totals over all regions.
-    pub totals: BTreeMap<Currency, Totals>,
-}
-
-/// The transfers of one currency in one direction, for which `sent = credited + refunded + open`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ChannelReport {
-    /// The debit accounts' region.
-    pub source: RegionName,
-    /// The credit accounts' region.
-    pub destination: RegionName,
-    /// The currency of the amounts.
-    pub currency: Currency,
-    /// Transfers that the source held.
-    pub sent: Tally,
-    /// Transfers that the destination credited.
-    pub credited: Tally,
-    /// Transfers that the source refunded.
-    pub refunded: Tally,
-    /// Transfers that are neither credited nor refunded.
-    pub open: Tally,
-}
-
-/// A number of transfers and the sum of their amounts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Tally {
-    /// The number of transfers.
-    pub count: u64,
-    /// The sum of their amounts.
-    pub amount: Amount,
 }

@@ -198,7 +198,18 @@ impl Client {
         self.send_read(region, format!("/v1/checkpoints/{number}")).await
     }
 
-    /// Reads the reconciliation report of the latest checkpoint that `region` knows.
+    /// Reads the reconciliation report of `bank`, or all that the credential may see, once a
+    /// checkpoint covers it. `region` waits a few seconds at most, and not at all while cut off.
+    pub async fn wait_for_reconciliation(
+        &self,
+        region: &str,
+        bank: Option<u16>,
+    ) -> Result<Reconciliation, Error> {
+        let filter = bank.map(|bank| format!("&bank={bank}")).unwrap_or_default();
+        self.send_read(region, format!("/v1/reconciliation?wait_for_checkpoint=true{filter}")).await
+    }
+
+    /// Reads the reconciliation report with the latest checkpoint that `region` knows.
     pub async fn get_reconciliation(&self, region: &str) -> Result<Reconciliation, Error> {
         self.send_read(region, "/v1/reconciliation".into()).await
     }

@@ -6,7 +6,7 @@ use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
 use crate::error::{Error, Result};
 
 /// An operation that some roles may not perform. Every role may read checkpoints, the
-/// reconciliation report, the status and the metrics, which hold only aggregates.
+/// status and the metrics, which hold only aggregates.
 #[derive(Clone, Copy)]
 pub(crate) enum Operation {
     OpenAccount,

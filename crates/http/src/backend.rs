@@ -3,11 +3,11 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
-    FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof, PublishedCheckpoint,
-    PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request,
-    ServiceError, SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId,
-    TransferRecord,
+    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
+    CertifiedHead, FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount,
+    ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor, StatementPage,
+    StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -64,6 +64,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the checkpoint `number`, by default the latest.
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint>;
+
+    /// Reads, linearizably, the cross-region transfers from this region of `bank`, or of all banks.
+    fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport>;
 
     /// Reads the region's latest certified head.
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>>;

@@ -120,8 +120,8 @@ async fn admit_request(
     })?;
     let last_segment = route.rsplit('/').next();
     let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup"));
-    let is_large_read =
-        matches!(last_segment, Some("lookup" | "proof")) || route.starts_with("/v1/audit/");
+    let is_large_read = matches!(last_segment, Some("lookup" | "proof" | "reconciliation"))
+        || route.starts_with("/v1/audit/");
     let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };
     let length = body.size_hint().exact().unwrap_or(limit as u64);
     if length > limit as u64 {

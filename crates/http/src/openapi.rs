@@ -7,7 +7,8 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, checkpoints, feed, monitoring, statements, supply, transfers,
+    accounts, admin, audit, checkpoints, feed, monitoring, reconciliation, statements, supply,
+    transfers,
 };
 
 #[derive(OpenApi)]
@@ -38,7 +39,7 @@ use crate::routes::{
         statements::get_account_statement,
         checkpoints::get_latest_checkpoint,
         checkpoints::get_checkpoint,
-        checkpoints::get_reconciliation,
+        reconciliation::get_reconciliation,
         audit::get_head,
         audit::get_statement,
         audit::get_headers,

@@ -11,10 +11,10 @@ use jiff::Timestamp;
 use serde::Serialize;
 use zledger_api::{self as api, ProblemCode, StepKind};
 use zledger_types::{
-    Account, AccountId, AccountStatus, Acknowledgement, Corridor, Currency, Event, EventProof,
-    Genesis, GlobalTotals, HostStatus, LinkMode, LinkStatus, Outcome, Position,
-    PublishedCheckpoint, PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId,
-    ReplicaStatus, RequestResult, Status, Tally, Transfer, TransferRecord, encoding::Format,
+    Account, AccountId, AccountStatus, Acknowledgement, Currency, Event, EventProof, Genesis,
+    GlobalTotals, HostStatus, LinkMode, LinkStatus, Outcome, Position, PublishedCheckpoint,
+    PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId, ReplicaStatus,
+    RequestResult, Status, Transfer, TransferRecord, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -138,23 +138,6 @@ impl Renderer {
         })
     }
 
-    pub fn render_reconciliation(
-        &self,
-        published: &PublishedCheckpoint,
-    ) -> Result<api::Reconciliation> {
-        let reconciliation = reconcile_checkpoint(published)?;
-        Ok(api::Reconciliation {
-            checkpoint: published.checkpoint.number,
-            root: published.root.to_string(),
-            channels: reconciliation
-                .corridors
-                .iter()
-                .map(|row| self.render_corridor(row))
-                .collect(),
-            totals: render_totals(&reconciliation),
-        })
-    }
-
     pub fn render_status(
         &self,
         status: ReplicaStatus,
@@ -241,22 +224,6 @@ impl Renderer {
         Some(api::ProofStep { kind, region, height: step.header.height, index: step.index })
     }
 
-    fn render_corridor(&self, corridor: &Corridor) -> api::ChannelReport {
-        let render_tally = |Tally { count, amount }| api::Tally {
-            count,
-            amount: corridor.currency.format_amount(amount).into(),
-        };
-        api::ChannelReport {
-            source: self.get_name(corridor.source),
-            destination: self.get_name(corridor.destination),
-            currency: corridor.currency.code().into(),
-            sent: render_tally(corridor.sent),
-            credited: render_tally(corridor.credited),
-            refunded: render_tally(corridor.refunded),
-            open: render_tally(corridor.open),
-        }
-    }
-
     pub fn render_position(&self, Position { height, index }: Position) -> api::Position {
         api::Position { region: self.get_name(self.region), height, index }
     }
@@ -292,14 +259,16 @@ pub(crate) fn encode_base64(value: &impl Format) -> String {
     BASE64_STANDARD.encode(value.encode())
 }
 
-fn reconcile_checkpoint(published: &PublishedCheckpoint) -> Result<Reconciliation> {
+pub(crate) fn reconcile_checkpoint(published: &PublishedCheckpoint) -> Result<Reconciliation> {
     published.checkpoint.cut.reconcile().map_err(|error| {
         let number = published.checkpoint.number;
         Error::new(ProblemCode::InternalError, format!("checkpoint {number} is invalid: {error}"))
     })
 }
 
-fn render_totals(reconciliation: &Reconciliation) -> BTreeMap<api::Currency, api::Totals> {
+pub(crate) fn render_totals(
+    reconciliation: &Reconciliation,
+) -> BTreeMap<api::Currency, api::Totals> {
     let render_currency = |(currency, totals): (&Currency, &GlobalTotals)| {
         let render_amount = |amount: u128| currency.format_amount(amount).into();
         let totals = api::Totals {

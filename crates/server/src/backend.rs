@@ -6,10 +6,11 @@ use std::sync::Arc;
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, CertifiedHead,
-    FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof, PublishedCheckpoint,
-    PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, Request,
-    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
+    CertifiedHead, FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount,
+    ReplicaStatus, Request, SignedStatement, StatementCursor, StatementPage, StatementQuery,
+    TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -73,6 +74,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint> {
         self.0.read_checkpoint(number)
+    }
+
+    fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport> {
+        self.0.read_bank_report(bank)
     }
 
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    BankId, ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE,
-    OutcomeParcel, PeerView, Refusal, RegionId, Stream, Transfer,
+    ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
+    OutgoingCursors, PeerView, Refusal, RegionId, Stream, Transfer,
 };
 
+use crate::bank_counters::BankCounters;
+use crate::bank_report::ChannelState;
 use crate::books::Books;
 use crate::{CommandResult, Outbox};
 
@@ -23,8 +25,7 @@ pub(crate) struct Channel {
     peer: RegionId,
     pub view: PeerView,
     flows: BTreeMap<Currency, Flows>,
-    /// The number of unresolved holds, indexed by the payer's bank.
-    buffered_counts: Vec<u64>,
+    banks: BankCounters,
     hold_tree: Frontier,
     outcome_tree: Frontier,
     open_holds: HoldParcel,
@@ -43,7 +44,7 @@ impl Channel {
             peer,
             view: PeerView::default(),
             flows: BTreeMap::new(),
-            buffered_counts: Vec::new(),
+            banks: BankCounters::default(),
             hold_tree: Frontier::default(),
             outcome_tree: Frontier::default(),
             open_holds: HoldParcel::default(),
@@ -58,11 +59,21 @@ impl Channel {
     }
 
     pub fn get_view(&self) -> ChannelView {
-        let counts = (0..=u16::MAX).map(BankId).zip(self.buffered_counts.iter().copied());
         ChannelView {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
-            buffered_counts: counts.filter(|&(_, count)| count > 0).collect(),
+            buffered_counts: self.banks.list_open_counts().collect(),
+        }
+    }
+
+    pub fn get_report_state(&self) -> ChannelState<'_> {
+        let PeerView { sent_count, resolved_count, .. } = self.view;
+        ChannelState {
+            destination: self.peer,
+            counters: &self.banks,
+            cursors: OutgoingCursors { sent_count, resolved_count },
+            resolving_index: self.resolving_index,
+            open_parcel: (self.hold_tree.size(), &self.open_holds),
         }
     }
 
@@ -87,12 +98,8 @@ impl Channel {
     ) -> io::Result<u64> {
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
-        let bank_index = usize::from(transfer.debit_account.bank().0);
-        if bank_index >= self.buffered_counts.len() {
-            self.buffered_counts.resize(bank_index + 1, 0);
-        }
-        self.buffered_counts[bank_index] += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
+        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), self.view.resolved_count);
         if self.open_holds.transfers.is_empty() {
             self.open_holds.time_ms = time_ms;
         }
@@ -170,7 +177,9 @@ impl Channel {
                 books.accounts.prefetch(upcoming.map(|transfer| transfer.debit_account));
             }
             let transfer = &holds.transfers[index];
-            let is_refund = parcel.refusals.get(refunded.len()).is_some_and(|r| r.offset == offset);
+            let refusal = parcel.refusals.get(refunded.len()).filter(|it| it.offset == offset);
+            let is_refund = refusal.is_some();
+            self.banks.record_resolution(transfer, refusal.map(|refusal| refusal.reason));
             books.resolve(transfer, is_refund);
             let flows = self.flows.entry(transfer.currency).or_default();
             if is_refund {
@@ -180,7 +189,6 @@ impl Channel {
                 flows.released.record(transfer.amount);
             }
             self.view.resolved_count += 1;
-            self.buffered_counts[usize::from(transfer.debit_account.bank().0)] -= 1;
             if index + 1 == holds.transfers.len() {
                 (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
             }

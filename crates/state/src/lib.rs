@@ -9,6 +9,8 @@
 //! depends on the account count alone.
 
 mod accounts;
+mod bank_counters;
+mod bank_report;
 mod books;
 mod channel;
 mod index;
@@ -19,6 +21,7 @@ mod results;
 mod snapshot;
 
 pub use accounts::FrozenAccounts;
+pub use bank_report::BankReportDraft;
 pub use ledger::{Execution, Ledger, Seal};
 pub use outbox::{MemoryOutbox, Outbox};
 pub use results::{BlockResults, CommandResult};

@@ -1,47 +1,59 @@
 //! `zledger reconcile`: prints the reconciliation report and checks its equations.
 
-use anyhow::{Context, Result, bail};
+mod text;
+
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use zledger_client::api::{Amount, ChannelReport, ProblemCode, Reconciliation, Tally};
+use zledger_client::api::{Amount, BankReport, ChannelReport, ProblemCode, Reconciliation, Tally};
 
-use super::{
-    Options, Session,
-    output::{format_table, print_document},
-    run_to_completion,
-};
+use self::text::format_report;
+use super::{Options, Session, output::print_document, run_to_completion};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The region to ask [default: all; the newest report is printed]
+    /// The region to ask [default: all]
     #[arg(long)]
     region: Option<String>,
+    /// Report only this bank [default: all that the credential may see]
+    #[arg(long)]
+    bank: Option<u16>,
+    /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
+    /// cover the report
+    #[arg(long)]
+    require_final: bool,
     #[command(flatten)]
     options: Options,
 }
 
-pub fn run(Arguments { region, options }: Arguments) -> Result<()> {
+pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
     run_to_completion(async {
-        let reports = fetch_reports(&options.open_session("auditor")?, region).await?;
-        let newest = reports.iter().max_by_key(|report| report.checkpoint);
-        let newest = newest.context("no region returned a reconciliation report")?;
+        let session = options.open_session("auditor")?;
+        let regions =
+            region.map_or_else(|| session.cluster.regions.keys().cloned().collect(), |it| vec![it]);
+        let reports = fetch_reports(&session, &regions, bank).await?;
         let violations = find_violations(&reports)?;
+        let report =
+            merge_reports(reports).context("no region returned a reconciliation report")?;
         let verdict = if violations.is_empty() { "All equations hold." } else { "" };
-        print_document(options.json, newest, &format!("{}\n{verdict}", format_report(newest)))?;
+        print_document(options.json, &report, &format!("{}\n{verdict}", format_report(&report)))?;
         if !violations.is_empty() {
             bail!("the ledger does not reconcile:\n  {}", violations.join("\n  "));
+        }
+        if require_final {
+            check_finality(&report, &regions)?;
         }
         Ok(())
     })
 }
 
 /// Skips a region that has no report, but fails if one finds its own checkpoint invalid.
-async fn fetch_reports(session: &Session, region: Option<String>) -> Result<Vec<Reconciliation>> {
-    let regions: Vec<_> = match &region {
-        Some(region) => vec![region],
-        None => session.cluster.regions.keys().collect(),
-    };
-    let queries = regions.iter().map(|region| session.client.get_reconciliation(region));
+async fn fetch_reports(
+    session: &Session,
+    regions: &[String],
+    bank: Option<u16>,
+) -> Result<Vec<Reconciliation>> {
+    let queries = regions.iter().map(|it| session.client.wait_for_reconciliation(it, bank));
     let mut reports = Vec::new();
     for (region, result) in regions.iter().zip(join_all(queries).await) {
         match result {
@@ -53,13 +65,40 @@ async fn fetch_reports(session: &Session, region: Option<String>) -> Result<Vec<
     Ok(reports)
 }
 
+/// Returns the newest checkpoint's figures with every region's bank rows. A checkpoint covers
+/// whatever an earlier one does.
+fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
+    reports.sort_by_key(|report| report.checkpoint);
+    let mut merged = reports.pop()?;
+    for report in reports {
+        merged.sources.extend(report.sources);
+        merged.banks.extend(report.banks);
+    }
+    merged.banks.sort_by(|first, second| first.source.cmp(&second.source));
+    Some(merged)
+}
+
+fn check_finality(report: &Reconciliation, regions: &[String]) -> Result<()> {
+    let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
+    ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
+    for region in regions {
+        let source = report.sources.get(region.as_str());
+        let source = source.with_context(|| format!("the report lacks region {region}"))?;
+        ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
+    }
+    Ok(())
+}
+
 /// Checks each report's equations, and that reports of the same checkpoint are equal.
 fn find_violations(reports: &[Reconciliation]) -> Result<Vec<String>> {
     let mut violations = Vec::new();
     for (index, report) in reports.iter().enumerate() {
         let prefix = format!("checkpoint {}", report.checkpoint);
+        for row in &report.banks {
+            violations.extend(check_bank_row(row)?);
+        }
         match reports[..index].iter().find(|other| other.checkpoint == report.checkpoint) {
-            Some(other) if other == report => continue,
+            Some(other) if have_equal_checkpoints(other, report) => continue,
             Some(_) => violations.push(format!("{prefix}: two regions report different contents")),
             None => {}
         }
@@ -68,15 +107,39 @@ fn find_violations(reports: &[Reconciliation]) -> Result<Vec<String>> {
     Ok(violations)
 }
 
-/// Returns the equations that `report` violates.
+fn have_equal_checkpoints(first: &Reconciliation, second: &Reconciliation) -> bool {
+    first.root == second.root && first.channels == second.channels && first.totals == second.totals
+}
+
+/// Returns the equation that `row` violates.
+fn check_bank_row(row: &BankReport) -> Result<Option<String>> {
+    let BankReport { source, destination, bank, currency, .. } = row;
+    let refunds: Vec<_> =
+        row.refunds.iter().map(|it| Tally { count: it.count, amount: it.amount.clone() }).collect();
+    let equation = if !is_sum(&row.sent, &[&row.credited, &row.refunded, &row.open])? {
+        "sent = credited + refunded + open"
+    } else if !is_sum(&row.refunded, &Vec::from_iter(&refunds))? {
+        "refunded = the sum of refunds"
+    } else {
+        return Ok(None);
+    };
+    Ok(Some(format!(
+        "{currency} of bank {bank} from {source} to {destination} violates {equation}"
+    )))
+}
+
+/// Returns whether `parts` add up to `total`, in count and amount.
+fn is_sum(total: &Tally, parts: &[&Tally]) -> Result<bool> {
+    Ok(u128::from(total.count) == parts.iter().map(|part| u128::from(part.count)).sum()
+        && sum_amounts([&total.amount])? == sum_amounts(parts.iter().map(|part| &part.amount))?)
+}
+
+/// Returns the equations that the checkpoint of `report` violates.
 fn check_equations(report: &Reconciliation) -> Result<Vec<String>> {
     let mut violations = Vec::new();
     for row in &report.channels {
         let ChannelReport { source, destination, currency, sent, credited, refunded, open } = row;
-        let parts = [credited, refunded, open];
-        if u128::from(sent.count) != parts.iter().map(|part| u128::from(part.count)).sum()
-            || sum_amounts([&sent.amount])? != sum_amounts(parts.map(|part| &part.amount))?
-        {
+        if !is_sum(sent, &[credited, refunded, open])? {
             let corridor = format!("{currency} from {source} to {destination}");
             violations.push(format!("{corridor} violates sent = credited + refunded + open"));
         }
@@ -107,32 +170,6 @@ fn sum_amounts<'a>(amounts: impl IntoIterator<Item = &'a Amount>) -> Result<u128
     })
 }
 
-/// Formats `report` as two tables.
-pub fn format_report(report: &Reconciliation) -> String {
-    let format_tally = |tally: &Tally| format!("{} ({})", tally.amount, tally.count);
-    let channel_rows = report.channels.iter().map(|row| {
-        let [sent, credited, refunded, open] =
-            [&row.sent, &row.credited, &row.refunded, &row.open].map(format_tally);
-        let (source, destination) = (row.source.to_string(), row.destination.to_string());
-        [source, destination, row.currency.to_string(), sent, credited, refunded, open]
-    });
-    let total_rows = report.totals.iter().map(|(currency, totals)| {
-        let [issued, redeemed, available, held, in_flight] =
-            [&totals.issued, &totals.redeemed, &totals.available, &totals.held, &totals.in_flight]
-                .map(Amount::to_string);
-        [currency.to_string(), issued, redeemed, available, held, in_flight]
-    });
-    let channel_header = ["FROM", "TO", "CURRENCY", "SENT (COUNT)", "CREDITED", "REFUNDED", "OPEN"];
-    let total_header = ["CURRENCY", "ISSUED", "REDEEMED", "AVAILABLE", "HELD", "IN_FLIGHT"];
-    format!(
-        "Checkpoint {}, root {}\n\n{}\n{}",
-        report.checkpoint,
-        report.root,
-        format_table(channel_header, channel_rows),
-        format_table(total_header, total_rows)
-    )
-}
-
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
@@ -154,6 +191,15 @@ mod tests {
                 "issued": "100.00", "redeemed": "10.00", "available": "89.25",
                 "held": "1.75", "in_flight": "0.75",
             }},
+            "sources": {"sg": {"height": 9, "time": "2026-01-01T00:00:00Z", "is_covered": true}},
+            "banks": [{
+                "source": "sg", "destination": "fra", "bank": 1, "currency": "EUR",
+                "sent": {"count": 6, "amount": "6.00"},
+                "credited": {"count": 2, "amount": "2.25"},
+                "refunded": {"count": 2, "amount": "2.00"},
+                "open": {"count": 2, "amount": "1.75"},
+                "refunds": [{"reason": "account_closed", "count": 2, "amount": "2.00"}],
+            }],
         });
         for (pointer, value) in edits {
             *document.pointer_mut(pointer).unwrap() = value.clone();
@@ -173,11 +219,28 @@ mod tests {
             ("/channels/0/refunded/amount", json!("2.01"), "sent = credited"),
             ("/totals/EUR/available", json!("89.26"), "issued - redeemed"),
             ("/channels", json!([]), "the sum of open"),
+            ("/banks/0/open/amount", json!("1.76"), "bank 1 from sg to fra violates sent"),
+            ("/banks/0/refunds/0/count", json!(1), "the sum of refunds"),
             ("/totals", json!({}), "no totals"),
         ] {
             let violations = find_violations(&[build_report(&[(pointer, value)])]).unwrap();
             assert!(matches!(&violations[..], [only] if only.contains(expected)), "{violations:?}");
         }
+    }
+
+    #[test]
+    fn a_final_report_has_every_region_covered_and_no_open_hold() {
+        let check = |edits: &[_], region: &str| {
+            check_finality(&build_report(edits), &[region.to_owned()]).map_err(|it| it.to_string())
+        };
+        let (closed, uncovered) =
+            (("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false)));
+        assert_eq!(check(std::slice::from_ref(&closed), "sg"), Ok(()));
+        assert!(check(&[], "sg").unwrap_err().contains("open holds is 2"));
+        assert!(
+            check(std::slice::from_ref(&closed), "va").unwrap_err().contains("lacks region va")
+        );
+        assert!(check(&[closed, uncovered], "sg").unwrap_err().contains("does not cover sg"));
     }
 
     #[test]

@@ -115,6 +115,10 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn read_bank_report(&self, _: Option<BankId>) -> Answer<BankReport> {
+        refuse_request()
+    }
+
     async fn read_remote_account(&self, _: AccountId, _: u64) -> Answer<RemoteAccount> {
         refuse_request()
     }

@@ -17,6 +17,7 @@ mod hot_account;
 mod idempotency;
 mod init_command;
 mod overload;
+mod reconciliation;
 mod replica_faults;
 mod storage_faults;
 mod support;

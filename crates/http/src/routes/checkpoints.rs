@@ -1,4 +1,4 @@
-//! Global checkpoints and the reconciliation report.
+//! Global checkpoints.
 
 use axum::{extract::State, response::Response};
 use zledger_api as api;
@@ -39,17 +39,4 @@ pub(crate) async fn get_checkpoint<B: Backend>(
     })?;
     let checkpoint = service.backend.read_checkpoint(Some(number)).await?;
     Ok(encode_json(&service.renderer.render_checkpoint(checkpoint)?))
-}
-
-/// Reports every cross-region flow and the conservation totals, as of the latest checkpoint.
-#[utoipa::path(
-    get, path = "/v1/reconciliation",
-    responses((status = OK, description = "The report", body = api::Reconciliation))
-)]
-pub(crate) async fn get_reconciliation<B: Backend>(
-    State(service): Shared<B>,
-    _: Query,
-) -> Result<Response> {
-    let checkpoint = service.backend.read_checkpoint(None).await?;
-    Ok(encode_json(&service.renderer.render_reconciliation(&checkpoint)?))
 }

@@ -6,6 +6,7 @@ pub(crate) mod audit;
 pub(crate) mod checkpoints;
 pub(crate) mod feed;
 pub(crate) mod monitoring;
+pub(crate) mod reconciliation;
 pub(crate) mod statements;
 pub(crate) mod supply;
 pub(crate) mod transfers;
@@ -60,7 +61,7 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/transfers/{id}/proof", get(transfers::get_proof))
         .route("/v1/checkpoints/latest", get(checkpoints::get_latest_checkpoint))
         .route("/v1/checkpoints/{number}", get(checkpoints::get_checkpoint))
-        .route("/v1/reconciliation", get(checkpoints::get_reconciliation))
+        .route("/v1/reconciliation", get(reconciliation::get_reconciliation))
         .route("/v1/audit/head", get(audit::get_head))
         .route("/v1/audit/statement", get(audit::get_statement))
         .route("/v1/audit/headers", get(audit::get_headers))

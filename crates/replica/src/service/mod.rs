@@ -9,6 +9,7 @@ mod attestation;
 mod audit;
 mod proofs;
 mod reads;
+mod reconciliation;
 mod status;
 mod writes;
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::process::{Command, Output};
 
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
@@ -88,6 +89,13 @@ impl TestCluster {
                 names.filter_map(|name| name.strip_prefix("snapshot-")?.parse::<u64>().ok());
             heights.any(|snapshot_height| snapshot_height >= height)
         })
+    }
+
+    /// Runs a client command of `zledger` against this cluster.
+    pub fn run_command(&self, arguments: &[&str]) -> Output {
+        let mut command = Command::new(BINARY);
+        command.args(arguments).arg("--cluster").arg(self.directory.path());
+        command.args(["--timeout", &TIMEOUT.as_secs().to_string()]).output().unwrap()
     }
 
     /// Ends a test: checks that money is conserved, and that no replica exited by itself.

@@ -219,6 +219,10 @@ impl Backend for MemoryBackend {
         Ok(PublishedProof { proof, root, unavailable_regions: Vec::new() })
     }
 
+    async fn read_bank_report(&self, _: Option<BankId>) -> Result<BankReport, ServiceError> {
+        Ok(BankReport::default())
+    }
+
     async fn read_checkpoint(
         &self,
         number: Option<u64>,
