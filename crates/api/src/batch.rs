@@ -11,6 +11,7 @@ use crate::{AccountId, Outcome, OutcomeStatus, Position, Problem, Reason};
 #[serde(deny_unknown_fields)]
 pub struct Batch<Item> {
     /// From 1 to 8,192 requests.
+    #[schema(min_items = 1, max_items = 8192)]
     pub items: Vec<Item>,
 }
 
@@ -91,6 +92,7 @@ impl<'de, Id: Deserialize<'de>> Deserialize<'de> for BatchResult<Id> {
 #[serde(deny_unknown_fields)]
 pub struct AccountLookup {
     /// From 1 to 8,192 account ids.
+    #[schema(min_items = 1, max_items = 8192)]
     pub ids: Vec<AccountId>,
 }
 
@@ -99,9 +101,11 @@ pub struct AccountLookup {
 #[serde(deny_unknown_fields)]
 pub struct TransferLookup {
     /// From 1 to 8,192 transfer ids.
+    #[schema(min_items = 1, max_items = 8192)]
     pub ids: Vec<Uuid>,
     /// The sending bank. Defaults to the caller.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 16383)]
     pub bank: Option<u16>,
 }
 
@@ -109,6 +113,7 @@ pub struct TransferLookup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LookupReply<Item> {
     /// One result for each id, in order; `null` if it was not found.
+    #[schema(inline)]
     pub results: Vec<Option<Item>>,
 }
 

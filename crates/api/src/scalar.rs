@@ -80,19 +80,20 @@ macro_rules! define_string {
 define_string! {
     /// `REGION:BANK:NUMBER`. The bank chooses the number, of up to 14 digits.
     #[schema(value_type = String, example = "fra:17:1001")]
+    #[schema(pattern = "^[a-z][a-z0-9]{0,15}:[1-9][0-9]{0,4}:(0|[1-9][0-9]{0,13})$")]
     AccountId
 }
 
 define_string! {
     /// A decimal string with at most the currency's ISO 4217 number of decimals. Replies use
     /// exactly that number.
-    #[schema(value_type = String, example = "125.50")]
+    #[schema(value_type = String, example = "125.50", pattern = r"^[0-9]+(\.[0-9]+)?$")]
     Amount
 }
 
 define_string! {
     /// An ISO 4217 alphabetic code.
-    #[schema(value_type = String, example = "EUR")]
+    #[schema(value_type = String, example = "EUR", pattern = "^[A-Z]{3}$")]
     Currency
 }
 

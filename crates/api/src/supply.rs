@@ -29,6 +29,7 @@ pub struct BulkIssuanceRequest {
     /// The currency of every account.
     pub currency: Currency,
     /// From 1 to 8,192 credits.
+    #[schema(min_items = 1, max_items = 8192)]
     pub items: Vec<BulkIssuanceItem>,
 }
 

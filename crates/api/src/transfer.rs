@@ -23,6 +23,7 @@ pub struct TransferRequest {
     pub currency: Currency,
     /// Free text for the receiving bank, of at most 140 bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(max_length = 140, pattern = r"^[^\u0000-\u001f\u007f-\u009f]*$")]
     pub reference: Option<String>,
     /// The time after which the credit account's region refuses the credit, by its own clock.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -52,7 +52,7 @@ impl Throttle {
 #[into_params(parameter_in = Query)]
 pub(crate) struct StatementQuery {
     /// 32 bytes in hex, which the signature covers.
-    #[param(value_type = String)]
+    #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     nonce: Hash,
 }
 
@@ -61,8 +61,10 @@ pub(crate) struct StatementQuery {
 #[into_params(parameter_in = Query)]
 pub(crate) struct HeadersQuery {
     /// Up to 256 comma-separated heights, each from 1 to `size`.
+    #[param(pattern = "^[1-9][0-9]*(,[1-9][0-9]*){0,255}$")]
     heights: String,
     /// The size of the tree that the proofs lead to.
+    #[param(minimum = 1)]
     size: u64,
 }
 
@@ -73,8 +75,10 @@ pub(crate) struct ConsistencyQuery {
     /// The tree.
     tree: api::TreeName,
     /// Up to 256 comma-separated sizes, each from 1 to `new_size`.
+    #[param(pattern = "^[1-9][0-9]*(,[1-9][0-9]*){0,255}$")]
     old_sizes: String,
     /// The size of the tree that the proofs lead to.
+    #[param(minimum = 1)]
     new_size: u64,
 }
 
@@ -83,8 +87,10 @@ pub(crate) struct ConsistencyQuery {
 #[into_params(parameter_in = Query)]
 pub(crate) struct PageQuery {
     /// The height or number at which the page starts, from 1.
+    #[param(minimum = 1)]
     first: u64,
     /// The page ends here, or earlier if it is full.
+    #[param(minimum = 1)]
     last: u64,
 }
 
