@@ -36,7 +36,7 @@ pub use problem::{Problem, ProblemCode};
 pub use reconciliation::{BankReport, ChannelReport, OldestHold, Reconciliation};
 pub use reconciliation::{RefundTally, ReportSource, Tally};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
-pub use statement_csv::CsvEncoder;
+pub use statement_csv::{CsvEncoder, escape_formulas};
 pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status, Storage};
 pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
 pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};

@@ -143,7 +143,7 @@ fn append_text(text: Option<&str>, output: &mut Vec<u8>) {
 /// Puts an apostrophe before each part of `text` that a spreadsheet could evaluate. A part starts
 /// after a semicolon too, because a spreadsheet that splits on those ignores our quotes. A part that
 /// already starts with an apostrophe gets another, so the escaping can be reversed.
-fn escape_formulas(text: &str) -> String {
+pub fn escape_formulas(text: &str) -> String {
     let escape_part = |part: &str| {
         let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
         match start.starts_with(['=', '+', '-', '@', '\'', '＝', '＋', '－', '＠']) {

@@ -4,6 +4,7 @@ pub mod account;
 pub mod admin;
 mod checkpoint_file;
 pub mod events;
+mod import;
 mod output;
 pub mod reconcile;
 mod statement;
@@ -50,10 +51,19 @@ impl Options {
         }
     }
 
+    fn load_cluster_file(&self) -> Result<ClusterFile> {
+        ClusterFile::load(&self.get_cluster_path())
+            .context("cannot load the cluster file; pass it with --cluster")
+    }
+
+    /// Returns `--state-directory`, by default `client-state` next to the cluster file.
+    fn get_state_directory(&self, argument: Option<PathBuf>) -> PathBuf {
+        argument.unwrap_or_else(|| self.get_cluster_path().with_file_name("client-state"))
+    }
+
     /// Uses `default_credential` unless `--credential` is given.
     fn open_session(&self, default_credential: &str) -> Result<Session> {
-        let cluster = ClusterFile::load(&self.get_cluster_path())
-            .context("cannot load the cluster file; pass it with --cluster")?;
+        let cluster = self.load_cluster_file()?;
         let credential_name = self.credential.as_deref().unwrap_or(default_credential).to_owned();
         let config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
         let client = Client::new(&config)?.with_timeout(Duration::from_secs(self.timeout.into()));

@@ -11,6 +11,7 @@ use zledger_client::api::{
 use super::{
     Options,
     checkpoint_file::CheckpointFile,
+    import,
     output::{format_fields, print_document, print_outcome},
     run_to_completion, statement,
 };
@@ -32,6 +33,8 @@ enum Command {
         /// An ISO 4217 code, such as EUR
         currency: Currency,
     },
+    /// Open the accounts in a CSV file with the columns id and currency
+    Import(import::accounts::Arguments),
     /// Show an account's status and balances
     Show(ShowArguments),
     /// Print an account's entries and balances for a period
@@ -91,6 +94,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 let request = OpenAccountRequest { id: account, currency };
                 print_outcome(options.json, &client.open_account(&request).await?)
             }
+            Command::Import(arguments) => import::accounts::run(&options, arguments).await,
             Command::Show(arguments) => show_account(&options, arguments).await,
             Command::Statement(arguments) => statement::print_statement(&options, arguments).await,
             Command::Freeze(target) => change_status(&options, target, AccountAction::Freeze).await,
@@ -132,8 +136,7 @@ async fn change_status(
 async fn show_account(options: &Options, arguments: ShowArguments) -> Result<()> {
     let ShowArguments { account: id, region, state_directory } = arguments;
     let session = options.open_owner_session(&id)?;
-    let state_directory = state_directory
-        .unwrap_or_else(|| options.get_cluster_path().with_file_name("client-state"));
+    let state_directory = options.get_state_directory(state_directory);
     let checkpoint_file = CheckpointFile::locate(&state_directory, &session)?;
     session.client.raise_min_checkpoint(checkpoint_file.read_number()?);
     let region = region.as_deref().unwrap_or(id.get_region());

@@ -11,7 +11,7 @@ use zledger_client::{
 };
 
 use super::{
-    Options,
+    Options, import,
     output::{format_fields, format_position, format_status, print_document, print_outcome},
     run_to_completion,
 };
@@ -28,6 +28,11 @@ pub struct Arguments {
 enum Command {
     /// Send a transfer
     Send(SendArguments),
+    /// Send the transfers in a CSV file
+    ///
+    /// The columns are debit_account, credit_account, amount and currency, and optionally id,
+    /// reference and deadline. Running an import again pays no row twice.
+    Import(import::transfers::Arguments),
     /// Show a transfer and its current status
     Show(TransferKey),
     /// Fetch a transfer's proof, for `audit verify-proof`
@@ -84,6 +89,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
     run_to_completion(async {
         match command {
             Command::Send(arguments) => send_transfer(&options, arguments).await,
+            Command::Import(arguments) => import::transfers::run(&options, arguments).await,
             Command::Show(key) => show_transfer(&options, key).await,
             Command::Proof(arguments) => fetch_proof(&options, arguments).await,
         }

@@ -15,6 +15,7 @@ mod failover;
 mod holds;
 mod hot_account;
 mod idempotency;
+mod imports;
 mod init_command;
 mod overload;
 mod reconciliation;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::path::Path;
 use std::process::{Command, Output};
 
 use tempfile::TempDir;
@@ -91,11 +92,20 @@ impl TestCluster {
         })
     }
 
-    /// Runs a client command of `zledger` against this cluster.
-    pub fn run_command(&self, arguments: &[&str]) -> Output {
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Returns a client command of `zledger` for this cluster.
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(arguments).arg("--cluster").arg(self.directory.path());
-        command.args(["--timeout", &TIMEOUT.as_secs().to_string()]).output().unwrap()
+        command.args(arguments).arg("--cluster").arg(self.get_directory());
+        command.args(["--timeout", &TIMEOUT.as_secs().to_string()]);
+        command
+    }
+
+    pub fn run_command(&self, arguments: &[&str]) -> Output {
+        self.build_command(arguments).output().unwrap()
     }
 
     /// Ends a test: checks that money is conserved, and that no replica exited by itself.

@@ -1,0 +1,156 @@
+//! Ids for a file without an id column.
+//!
+//! A row's id is a hash of the label, its canonical content, and the number of identical rows
+//! above it. Saving the file in another format, sorting it or correcting another row changes no
+//! id, so the ledger pays the row once. The content cannot say whether an identical row is the
+//! same payment or a new one, so the user must: for one file with `--allow-identical-rows`, and for
+//! an earlier import with `--resume` or `--label`. Only an import that this machine has recently
+//! left unfinished continues by itself.
+
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use sha2::{Digest, Sha256};
+use zledger_client::api::{TransferRequest, Uuid};
+
+use super::{Rows, sender::Sender};
+
+/// Changing what is hashed would make a repeated import pay again.
+const ID_DOMAIN: &str = "zledger import id 1";
+/// Shorter than the interval of a daily payment file.
+const MARKER_LIFETIME: Duration = Duration::from_secs(12 * 3600);
+
+pub struct IdDeriver<'a> {
+    label: &'a str,
+    allows_identical_rows: bool,
+    /// By the id of a content's first row: that row's line, and the number of rows so far.
+    occurrences: HashMap<Uuid, (u64, u64)>,
+}
+
+impl<'a> IdDeriver<'a> {
+    pub fn new(label: Option<&'a str>, allows_identical_rows: bool) -> Self {
+        Self { label: label.unwrap_or(""), allows_identical_rows, occurrences: HashMap::new() }
+    }
+
+    /// Returns the id of the next row, whose own id is ignored.
+    pub fn derive_id(&mut self, line: u64, transfer: &TransferRequest) -> Result<Uuid> {
+        let first_id = compute_id(self.label, transfer, 0);
+        let (first_line, count) = self.occurrences.entry(first_id).or_insert((line, 0));
+        *count += 1;
+        ensure!(
+            *count == 1 || self.allows_identical_rows,
+            "the row is identical to line {first_line}; remove it if it is a duplicate, or pass \
+             --allow-identical-rows if it is another payment"
+        );
+        Ok(if *count == 1 { first_id } else { compute_id(self.label, transfer, *count - 1) })
+    }
+}
+
+fn compute_id(label: &str, transfer: &TransferRequest, occurrence: u64) -> Uuid {
+    let deadline = transfer.deadline.map(|time| time.as_millisecond().to_string());
+    let mut hasher = Sha256::new();
+    for field in [
+        ID_DOMAIN,
+        label,
+        &transfer.debit_account,
+        &transfer.credit_account,
+        &transfer.amount,
+        &transfer.currency,
+        transfer.reference.as_deref().unwrap_or(""),
+        deadline.as_deref().unwrap_or(""),
+    ] {
+        hasher.update((field.len() as u32).to_le_bytes());
+        hasher.update(field);
+    }
+    let digest = hasher.chain_update(occurrence.to_le_bytes()).finalize();
+    Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+/// Fails if the ledger has recorded the id of any row.
+pub async fn check_rows_are_new(
+    sender: &Sender<'_, TransferRequest>,
+    rows: &Rows<TransferRequest>,
+) -> Result<()> {
+    let indexes = sender.find_recorded_rows().await.context("nothing was sent")?;
+    let Some(&first_index) = indexes.iter().min() else { return Ok(()) };
+    bail!(
+        "{} of {} rows, from line {} on, equal rows of an earlier import, and the file has no id \
+         column to say whether they are the same payments; nothing was sent.\n  \
+         If they are the same, pass --resume: it sends only the others, and lists every result.\n  \
+         If they are new, pass a --label that was not used before, such as today's date.",
+        indexes.len(),
+        rows.items.len(),
+        rows.lines[first_index]
+    )
+}
+
+/// A file that exists from the start of an import until each of its rows has a definite result.
+/// Losing it costs only a question.
+pub struct UnfinishedMarker(PathBuf);
+
+impl UnfinishedMarker {
+    pub fn locate(directory: &Path, transfers: &[TransferRequest]) -> Self {
+        let sum = transfers.iter().fold(0_u128, |sum, it| sum.wrapping_add(it.id.as_u128()));
+        Self(directory.join(format!("{sum:032x}.unfinished-import")))
+    }
+
+    pub fn is_recent(&self) -> bool {
+        let modified_time = fs::metadata(&self.0).and_then(|metadata| metadata.modified());
+        modified_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < MARKER_LIFETIME))
+    }
+
+    pub fn create(&self) -> Result<()> {
+        let directory = self.0.parent().expect("the path was joined");
+        (fs::create_dir_all(directory).and_then(|()| fs::write(&self.0, ""))).with_context(|| {
+            format!("cannot write {}; pass another --state-directory", self.0.display())
+        })
+    }
+
+    pub fn remove(self) -> Result<()> {
+        match fs::remove_file(&self.0) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(error).with_context(|| format!("cannot remove {}", self.0.display()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn derived_id_is_stable() {
+        let transfer = TransferRequest {
+            id: Uuid::nil(),
+            debit_account: "sg:1:1".into(),
+            credit_account: "sg:1:2".into(),
+            amount: "1.50".into(),
+            currency: "EUR".into(),
+            reference: None,
+            deadline: None,
+        };
+        assert_eq!(
+            compute_id("a", &transfer, 1).to_string(),
+            "caa54466-b632-82e9-a8ec-d886ce9ef6b2"
+        );
+    }
+
+    #[test]
+    fn marker_expires() {
+        let directory = tempfile::tempdir().unwrap();
+        let marker = UnfinishedMarker::locate(directory.path(), &[]);
+        assert!(!marker.is_recent());
+        marker.create().unwrap();
+        assert!(marker.is_recent());
+        let old_time = std::time::SystemTime::now() - MARKER_LIFETIME;
+        fs::File::open(&marker.0).unwrap().set_modified(old_time).unwrap();
+        assert!(!marker.is_recent());
+    }
+}

@@ -1,0 +1,161 @@
+//! Sends rows in batches, and collects a result for each.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs::{File, OpenOptions},
+    io::Write,
+    path::Path,
+    rc::Rc,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use zledger_client::{
+    Client, Error,
+    api::{BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Reason, TransferRequest},
+};
+
+use super::{FileArguments, Item, Options, Rows};
+
+/// What became of one row.
+#[derive(Clone)]
+pub enum RowResult {
+    /// `--dry-run` accepted it.
+    Valid,
+    /// The ledger recorded this outcome.
+    Recorded(OutcomeStatus, Option<Reason>, Position),
+    /// Its id was used for other content.
+    Conflict,
+    /// It may have taken effect. The text is the cause.
+    Unknown(Rc<str>),
+    /// This run has not changed the ledger for it. The text is the cause.
+    NotSent(Rc<str>),
+}
+
+impl RowResult {
+    /// Returns whether repeating the import would tell nothing more about whether the row is paid.
+    pub fn is_definite(&self) -> bool {
+        !matches!(self, Self::Unknown(_) | Self::NotSent(_))
+    }
+}
+
+/// The rows of one bank and region, which keep their order.
+struct Lane {
+    client: Client,
+    row_indexes: Vec<usize>,
+}
+
+pub struct Sender<'a, T> {
+    items: &'a [T],
+    lanes: Vec<Lane>,
+}
+
+impl<'a, T: Item + Clone> Sender<'a, T> {
+    /// Loads the credential of every bank that has a row.
+    pub fn new(options: &Options, rows: &'a Rows<T>) -> Result<Self> {
+        let mut lanes = BTreeMap::new();
+        for (index, item) in rows.items.iter().enumerate() {
+            let account = item.get_account();
+            let (prefix, _) = account.rsplit_once(':').expect("the account id was validated");
+            let lane = match lanes.entry(prefix) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let session = options.open_owner_session(account);
+                    let context = || format!("line {}; nothing was sent", rows.lines[index]);
+                    let client = session.with_context(context)?.client;
+                    entry.insert(Lane { client, row_indexes: Vec::new() })
+                }
+            };
+            lane.row_indexes.push(index);
+        }
+        Ok(Self { items: &rows.items, lanes: lanes.into_values().collect() })
+    }
+
+    /// Returns the results in the order of the rows.
+    pub async fn send_rows(&self, arguments: &FileArguments) -> Result<Vec<RowResult>> {
+        let mut results = vec![RowResult::Valid; self.items.len()];
+        if arguments.dry_run {
+            return Ok(results);
+        }
+        let receipts = arguments.receipts.as_deref().map(open_receipt_file).transpose()?;
+        let progress = self.create_progress_bar("Sending");
+        let sends = self.lanes.iter().map(|it| self.send_lane(it, receipts.as_ref(), &progress));
+        for (lane, lane_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
+            for (&index, result) in lane.row_indexes.iter().zip(lane_results) {
+                results[index] = result;
+            }
+        }
+        Ok(results)
+    }
+
+    /// Stops at the first batch that fails, because later rows can depend on its money.
+    async fn send_lane(
+        &self,
+        lane: &Lane,
+        receipts: Option<&File>,
+        progress: &ProgressBar,
+    ) -> Result<Vec<RowResult>> {
+        let mut results = Vec::with_capacity(lane.row_indexes.len());
+        for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
+            let items: Vec<_> = indexes.iter().map(|&index| self.items[index].clone()).collect();
+            let reply = match T::send_batch(&lane.client, &items).await {
+                Ok(reply) => reply,
+                Err(error) => {
+                    let cause: Rc<str> = error.to_string().into();
+                    if let Error::OutcomeUnknown(_) = error {
+                        results
+                            .resize(results.len() + items.len(), RowResult::Unknown(cause.clone()));
+                    }
+                    results.resize(lane.row_indexes.len(), RowResult::NotSent(cause));
+                    break;
+                }
+            };
+            let (actual, expected) = (reply.results.len(), items.len());
+            ensure!(actual == expected, "a reply has {actual} results for {expected} rows");
+            if let Some(mut file) = receipts.filter(|_| !reply.receipts.is_empty()) {
+                let line = serde_json::to_string(&reply)? + "\n";
+                (file.write_all(line.as_bytes()).and_then(|()| file.sync_data()))
+                    .context("cannot write to the --receipts file; run the import again")?;
+            }
+            results.extend(reply.results.into_iter().map(|result| match result {
+                BatchResult::Recorded(it) => RowResult::Recorded(it.status, it.reason, it.position),
+                BatchResult::Failed { .. } => RowResult::Conflict,
+            }));
+            progress.inc(expected as u64);
+        }
+        Ok(results)
+    }
+
+    /// The bar is drawn only on a terminal.
+    fn create_progress_bar(&self, message: &'static str) -> ProgressBar {
+        let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {eta}");
+        let progress = ProgressBar::new(self.items.len() as u64).with_message(message);
+        progress.with_style(style.expect("a constant")).with_finish(ProgressFinish::AndClear)
+    }
+}
+
+impl Sender<'_, TransferRequest> {
+    /// Returns the indexes of the rows whose ids the ledger has recorded.
+    pub async fn find_recorded_rows(&self) -> Result<Vec<usize>> {
+        let progress = self.create_progress_bar("Looking for earlier imports");
+        let searches = self.lanes.iter().map(async |lane| {
+            let mut recorded_indexes = Vec::new();
+            for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
+                let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
+                let region = self.items[indexes[0]].debit_account.get_region();
+                let transfers = lane.client.lookup_transfers(region, &ids, None).await?;
+                let pairs = indexes.iter().zip(transfers);
+                recorded_indexes.extend(pairs.filter_map(|(&index, found)| found.map(|_| index)));
+                progress.inc(ids.len() as u64);
+            }
+            anyhow::Ok(recorded_indexes)
+        });
+        Ok(try_join_all(searches).await?.concat())
+    }
+}
+
+fn open_receipt_file(path: &Path) -> Result<File> {
+    let file = OpenOptions::new().create(true).append(true).open(path);
+    file.with_context(|| format!("cannot open {}; nothing was sent", path.display()))
+}

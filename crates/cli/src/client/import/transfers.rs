@@ -1,0 +1,184 @@
+//! `zledger transfer import`.
+
+use std::{collections::HashMap, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use jiff::Timestamp;
+use zledger_client::{
+    Client, Error,
+    api::{AccountId, BatchReply, ReceiptMode, TransferRequest, Uuid},
+};
+use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
+
+use super::{
+    FileArguments, Item, Options, Rows,
+    amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, parse_amount},
+    derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new},
+    load_genesis, parse_account, parse_currency,
+    report::{Reporter, check_results},
+    sender::{RowResult, Sender},
+    table::{Column, Table, is_blank, parse_cell},
+};
+
+const COLUMNS: [Column; 7] = [
+    Column { names: &["id"], is_required: false },
+    Column { names: &["debit_account"], is_required: true },
+    Column { names: &["credit_account"], is_required: true },
+    Column { names: &["amount"], is_required: true },
+    Column { names: &["currency"], is_required: true },
+    Column { names: &["reference"], is_required: false },
+    Column { names: &["deadline"], is_required: false },
+];
+const ID_COLUMN_INDEX: usize = 0;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    file: FileArguments,
+    /// The decimal separator of the amounts [default: the one that they show]
+    #[arg(long, value_enum)]
+    decimal_separator: Option<DecimalSeparator>,
+    /// Without an id column: a name for this set of payments, such as payroll-2027-03. A row is
+    /// paid once for each label
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    label: Option<String>,
+    /// Without an id column or a label: rows that were imported before are the same payments
+    #[arg(long, conflicts_with = "label")]
+    resume: bool,
+    /// Without an id column: identical rows are separate payments
+    #[arg(long)]
+    allow_identical_rows: bool,
+    /// Where to note an unfinished import [default: client-state, next to the cluster file]
+    #[arg(long, env = "ZLEDGER_STATE_DIRECTORY")]
+    state_directory: Option<PathBuf>,
+}
+
+pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> Result<()> {
+    let (file, genesis, mut has_ids) = (&arguments.file, load_genesis(options)?, false);
+    let rows = file.load_rows(&genesis, |text, genesis| {
+        let table = Table::locate(text, &COLUMNS, &file.ignore_column)?;
+        has_ids = table.has_column(ID_COLUMN_INDEX);
+        parse_rows(&table, genesis, &arguments)
+    })?;
+    let sender = Sender::new(options, &rows)?;
+    let marker = (!has_ids && arguments.label.is_none()).then(|| {
+        let directory = options.get_state_directory(arguments.state_directory.clone());
+        UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items)
+    });
+    if marker.as_ref().is_some_and(|marker| !arguments.resume && !marker.is_recent()) {
+        check_rows_are_new(&sender, &rows).await?;
+    }
+    let reporter = Reporter::open(file, options.json)?;
+    let marker = marker.filter(|_| !file.dry_run);
+    marker.as_ref().map(UnfinishedMarker::create).transpose()?;
+    let results = sender.send_rows(file).await?;
+    reporter.write_results(&rows, &results)?;
+    if results.iter().all(RowResult::is_definite) {
+        marker.map(UnfinishedMarker::remove).transpose()?;
+    }
+    check_results(&rows.lines, &results)
+}
+
+fn parse_rows(
+    table: &Table<7>,
+    genesis: &Genesis,
+    arguments: &Arguments,
+) -> Result<Rows<TransferRequest>> {
+    let has_ids = table.has_column(ID_COLUMN_INDEX);
+    ensure!(!has_ids || arguments.label.is_none(), "--label has no effect with an id column");
+    let separator = match arguments.decimal_separator {
+        Some(separator) => Some(separator),
+        None => infer_separator(table)?,
+    };
+    let mut deriver = IdDeriver::new(arguments.label.as_deref(), arguments.allow_identical_rows);
+    let (mut rows, mut first_lines) = (Rows::new(), HashMap::new());
+    table.visit_rows(|line, [id, content @ ..]| {
+        let mut transfer = parse_content(content, genesis, separator)?;
+        if has_ids {
+            transfer.id = parse_cell("id", id, parse_id)?;
+            let first_line = *first_lines.entry(transfer.id).or_insert(line);
+            ensure!(first_line == line, "the id {} is also on line {first_line}", transfer.id);
+        } else {
+            transfer.id = deriver.derive_id(line, &transfer)?;
+        }
+        rows.push_row(line, transfer);
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
+fn infer_separator(table: &Table<7>) -> Result<Option<DecimalSeparator>> {
+    let mut evidence = SeparatorEvidence::default();
+    table.visit_rows(|line, [_, _, _, amount, ..]| evidence.add_amount(line, amount.trim()))?;
+    Ok(evidence.get_separator())
+}
+
+/// Returns the transfer with the nil id.
+fn parse_content(
+    [debit_account, credit_account, amount, currency, reference, deadline]: [&str; 6],
+    genesis: &Genesis,
+    separator: Option<DecimalSeparator>,
+) -> Result<TransferRequest> {
+    let debit_account = parse_account(genesis, "debit_account", debit_account)?;
+    let credit_account = parse_account(genesis, "credit_account", credit_account)?;
+    ensure!(debit_account != credit_account, "both accounts are {debit_account}");
+    let currency = parse_currency(currency)?;
+    let amount = parse_cell("amount", amount, |text| parse_amount(text, currency, separator))?;
+    parse_cell("reference", reference, |_| check_reference(reference))?;
+    Ok(TransferRequest {
+        id: Uuid::nil(),
+        debit_account,
+        credit_account,
+        amount: currency.format_amount(amount).into(),
+        currency: currency.code().into(),
+        reference: (!is_blank(reference)).then(|| reference.to_owned()),
+        deadline: parse_cell("deadline", deadline, parse_deadline)?,
+    })
+}
+
+fn parse_id(text: &str) -> Result<Uuid> {
+    check_not_scientific(text)?;
+    text.parse().ok().context("expected a UUID; a bank's own number belongs in reference")
+}
+
+fn check_reference(text: &str) -> Result<()> {
+    if text.len() > MAX_REFERENCE_BYTES || text.contains(char::is_control) {
+        bail!("expected at most {MAX_REFERENCE_BYTES} bytes and no control character");
+    }
+    check_not_scientific(text)
+}
+
+fn parse_deadline(text: &str) -> Result<Option<Timestamp>> {
+    if text.is_empty() {
+        return Ok(None);
+    }
+    let deadline = text.parse().ok().filter(|time| *time >= Timestamp::UNIX_EPOCH);
+    deadline.map(Some).context("expected a time with a UTC offset, such as 2027-03-31T17:00:00Z")
+}
+
+impl Item for TransferRequest {
+    type Id = Uuid;
+
+    const RESULT_COLUMNS: &[&str] =
+        &["id", "debit_account", "credit_account", "amount", "currency", "reference"];
+
+    fn get_account(&self) -> &AccountId {
+        &self.debit_account
+    }
+
+    fn list_cells(&self) -> Vec<String> {
+        vec![
+            self.id.to_string(),
+            self.debit_account.to_string(),
+            self.credit_account.to_string(),
+            self.amount.to_string(),
+            self.currency.to_string(),
+            self.reference.clone().unwrap_or_default(),
+        ]
+    }
+
+    async fn send_batch(client: &Client, items: &[Self]) -> Result<BatchReply<Uuid>, Error> {
+        client.send_transfers(items, ReceiptMode::Shared).await
+    }
+}

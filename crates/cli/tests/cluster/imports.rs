@@ -1,0 +1,165 @@
+//! `account import` and `transfer import`, on files as spreadsheets save them.
+
+use std::process::{Command, Output, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+
+use crate::support::{BINARY, TestCluster, wait_until};
+
+const HEADER: &str = "debit_account,credit_account,amount,currency,reference\n";
+
+fn create_file(contents: impl AsRef<[u8]>) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, contents).unwrap();
+    file
+}
+
+fn run_import(
+    cluster: &TestCluster,
+    noun: &str,
+    csv: impl AsRef<[u8]>,
+    options: &[&str],
+) -> Output {
+    let file = create_file(csv);
+    cluster.run_command(&[&[noun, "import", file.path().to_str().unwrap()], options].concat())
+}
+
+/// Returns one member of each row of a `--json` report.
+fn list_members(output: &Output, name: &str) -> Value {
+    let report: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    report["results"].as_array().unwrap().iter().map(|row| row[name].clone()).collect()
+}
+
+#[track_caller]
+fn assert_failure(output: &Output, expected: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains(expected), "{output:?}");
+}
+
+async fn start_funded_cluster() -> TestCluster {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1_000_000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster
+}
+
+#[tokio::test]
+async fn spreadsheet_file_is_the_same_import_as_a_clean_one() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let accounts =
+        "Accounts\r\nAccount;Currency;Owner\r\nsg:1:1;eur;A\r\nsg:2:1;EUR;B\r\nfra:3:1;EUR;C";
+    assert_failure(&run_import(&cluster, "account", accounts, &[]), "--ignore-column \"Owner\"");
+    for _ in 0..2 {
+        let output =
+            run_import(&cluster, "account", accounts, &["--ignore-column=owner", "--json"]);
+        assert_eq!(list_members(&output, "status"), json!(["settled", "settled", "settled"]));
+    }
+    assert!(cluster.run_command(&["account", "issue", "sg:1:1", "5000", "EUR"]).status.success());
+    cluster.controller.cut(None, false).await.unwrap();
+
+    let clean = format!(
+        "{HEADER}sg:1:1,sg:2:1,1234.50,EUR,=1+1\nsg:1:1,fra:3:1,1000,EUR,M\u{fc}ller\n\
+         sg:1:1,sg:2:1,9999,EUR,\n"
+    );
+    let receipts = create_file("");
+    let receipt_path = receipts.path().to_str().unwrap();
+    let first = run_import(&cluster, "transfer", clean, &["--json", "--receipts", receipt_path]);
+    assert_eq!(list_members(&first, "status"), json!(["settled", "held", "rejected"]));
+    assert_failure(&first, "the first is on line 4");
+    let trust_root = cluster.get_directory().join("trust-root.json");
+    let mut verifier = Command::new(BINARY);
+    verifier.args(["audit", "verify-receipt", receipt_path, "--trust-root"]).arg(trust_root);
+    let verdict = String::from_utf8(verifier.output().unwrap().stdout).unwrap();
+    assert!(verdict.contains("verified results: 3"), "{verdict}");
+
+    let saved = "sep=;\r\nPayments, March;;;;\r\n;;;;\r\n\
+        Debit Account;Credit Account;AMOUNT;Currency;Reference\r\n\
+        sg:1:1;sg:2:1;1.234,5;EUR;\"=1+1\"\r\n;;;;\r\nsg:1:1;fra:3:1;1.000;EUR;M\u{fc}ller\r\n\r\n\
+        sg:1:1; sg:2:1 ;9\u{a0}999,00;eur;\r\n";
+    let again =
+        run_import(&cluster, "transfer", format!("\u{feff}{saved}"), &["--json", "--resume"]);
+    assert_eq!(list_members(&again, "line"), json!([5, 7, 9]));
+    assert_eq!(list_members(&again, "position"), list_members(&first, "position"));
+
+    let latin1: Vec<u8> = saved.chars().map(|character| character as u8).collect();
+    assert_failure(&run_import(&cluster, "transfer", &latin1, &[]), "it is not UTF-8 text");
+    let output =
+        run_import(&cluster, "transfer", &latin1, &["--resume", "--encoding=windows-1252"]);
+    let results = String::from_utf8(output.stdout).unwrap();
+    assert!(results.contains("1234.50,EUR,'=1+1,") && results.contains("M\u{fc}ller"), "{results}");
+    let payer = cluster.get_owner("sg:1:1").get_account(&"sg:1:1".into()).await.unwrap();
+    assert_eq!((payer.available.as_str(), payer.held.as_str()), ("2765.50", "1000.00"));
+}
+
+#[tokio::test]
+async fn ambiguous_file_is_named_and_sends_nothing() {
+    let cluster = start_funded_cluster().await;
+    for (row, expected) in [
+        ("sg:1:1,sg:2:1,\"1,000\",JPY,", "line 3: amount = \"1,000\": the separator can mean"),
+        ("sg:1:1,sg:2:1,1.2E+05,JPY,", "scientific notation"),
+        ("sg:1:1,sg:2:1,5,JPY,1.23457E+15", "reference = \"1.23457E+15\""),
+        ("sg:1:1,sg:2:1,5.5,JPY,", "JPY has at most 0 decimals"),
+        ("sg:1:1,xx:2:1,5,JPY,", "credit_account = \"xx:2:1\""),
+        ("sg:1:1,sg:2:1,1.00,JPY,", "identical to line 2"),
+        ("Total,,1,,", "debit_account = \"Total\""),
+    ] {
+        let csv = format!("{HEADER}sg:1:1,sg:2:1,1,JPY,\n{row}\n");
+        assert_failure(&run_import(&cluster, "transfer", csv, &[]), expected);
+    }
+    let csv = format!("id,{HEADER}1.23457E+31,sg:1:1,sg:2:1,1,JPY,\n");
+    assert_failure(&run_import(&cluster, "transfer", csv, &[]), "id = \"1.23457E+31\": this is");
+    let csv = format!("{HEADER}sg:1:1,sg:2:1,\"1,000\",JPY,\n");
+    let options = ["--dry-run", "--json", "--decimal-separator=point"];
+    let output = run_import(&cluster, "transfer", csv, &options);
+    assert_eq!(list_members(&output, "amount"), json!(["1000"]));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn repeated_content_is_paid_again_only_on_request() {
+    let cluster = start_funded_cluster().await;
+    let import = |row_count: usize, options: &[&str]| {
+        let csv = format!("{HEADER}{}", "sg:1:1,sg:2:1,1,JPY,rent\n".repeat(row_count));
+        run_import(&cluster, "transfer", csv, &[options, &["--allow-identical-rows"]].concat())
+    };
+    assert!(import(2, &[]).status.success());
+    assert_failure(&import(2, &[]), "2 of 2 rows, from line 2 on, equal rows of an earlier import");
+    assert_failure(&import(3, &[]), "2 of 3 rows");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+    assert!(import(3, &["--resume"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3, 0));
+    for _ in 0..2 {
+        assert!(import(2, &["--label=april"]).status.success());
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (5, 0));
+
+    for (amount, status) in [(10, "settled"), (10, "settled"), (11, "id_conflict")] {
+        let csv =
+            format!("id,{HEADER}0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a,sg:1:1,sg:2:1,{amount},JPY,");
+        let output = run_import(&cluster, "transfer", csv, &["--json"]);
+        assert_eq!(list_members(&output, "status"), json!([status]));
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (15, 0));
+}
+
+#[tokio::test]
+async fn killed_import_finishes_when_it_is_run_again() {
+    const ROW_COUNT: u64 = 60_000;
+    let cluster = start_funded_cluster().await;
+    let rows = (0..ROW_COUNT).map(|number| format!("sg:1:1,sg:2:1,1,JPY,invoice {number}\n"));
+    let file = create_file(HEADER.to_owned() + &rows.collect::<String>());
+    let arguments = ["transfer", "import", file.path().to_str().unwrap()];
+    // Nothing reads the results, so the command cannot end before it is killed.
+    let mut command = cluster.build_command(&arguments);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("a batch has settled", async || cluster.get_balances("sg:2:1").await.0 > 0).await;
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    let output = cluster.run_command(&arguments);
+    assert_eq!(String::from_utf8_lossy(&output.stderr), format!("Rows: {ROW_COUNT} settled\n"));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
+    cluster.check_invariants().await;
+}
