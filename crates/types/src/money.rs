@@ -23,13 +23,14 @@ impl Currency {
 
     /// Formats `minor_units` with exactly [`Self::decimal_count`] decimals.
     pub fn format_amount(self, minor_units: impl Into<u128>) -> String {
-        let minor_units = minor_units.into();
-        match self.decimal_count() {
-            0 => minor_units.to_string(),
-            decimal_count => {
-                let (scale, width) = (10_u128.pow(decimal_count), decimal_count as usize);
-                format!("{}.{:0width$}", minor_units / scale, minor_units % scale)
-            }
+        let (digits, decimal_count) =
+            (minor_units.into().to_string(), self.decimal_count() as usize);
+        if decimal_count == 0 {
+            return digits;
+        }
+        match digits.split_at(digits.len().saturating_sub(decimal_count)) {
+            ("", fraction) => format!("0.{fraction:0>decimal_count$}"),
+            (whole, fraction) => [whole, ".", fraction].concat(),
         }
     }
 

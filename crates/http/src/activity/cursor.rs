@@ -30,7 +30,7 @@ impl FeedCursors {
     }
 
     pub fn encode(&self, sequence: u64) -> String {
-        format!("{}{sequence}", self.prefix)
+        [&*self.prefix, &sequence.to_string()].concat()
     }
 
     /// The empty string and `0` are the start of every feed.

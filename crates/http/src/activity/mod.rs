@@ -1,27 +1,19 @@
 //! What the routes of feeds and statements share: cursors, rendering and streaming.
-//!
-//! A stream is a sequence of pages, each read only when the client has taken the previous one. A
-//! slow reader therefore holds one page, and no thread, lock or state of the replica.
 
 mod cursor;
 mod render;
+mod stream;
 
-use axum::{
-    body::Body,
-    http::{HeaderValue, header},
-    response::Response,
-};
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
 pub(crate) use self::cursor::{FeedCursors, decode_statement_cursor, encode_statement_cursor};
+pub(crate) use self::stream::{PageSource, stream_pages};
 use crate::error::{Error, Result};
 
-/// The number of items in each page of a stream: about 1.3 MB.
-pub(crate) const STREAM_PAGE_ITEMS: usize = 4096;
+/// The number of items in each page of a stream: about 2.6 MB.
+pub(crate) const STREAM_PAGE_ITEMS: usize = api::MAX_PAGE_ITEMS;
 /// The most pages that are read at once, each of which occupies a thread.
 const MAX_CONCURRENT_PAGES: usize = 4;
 pub(crate) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
@@ -38,28 +30,6 @@ impl PageQueue {
         let _permit = self.0.acquire().await.expect("never closed");
         read.await
     }
-}
-
-/// The rest of a streamed reply.
-pub(crate) trait ChunkSource: Send + 'static {
-    /// Returns the next chunk, or `None` at the end.
-    fn read_chunk(&mut self) -> impl Future<Output = Result<Option<Bytes>>> + Send;
-}
-
-/// Builds a streamed 200 reply. A failure of the first chunk is a problem document. A later one
-/// aborts the reply, so that a client cannot mistake it for a complete one.
-pub(crate) async fn stream_chunks(
-    content_type: &'static str,
-    mut source: impl ChunkSource,
-) -> Result<Response> {
-    let first = source.read_chunk().await?.unwrap_or_default();
-    let rest = stream::try_unfold(source, async |mut source| {
-        let chunk = source.read_chunk().await.map_err(|Error(problem)| problem)?;
-        Ok::<_, Box<api::Problem>>(chunk.map(|chunk| (chunk, source)))
-    });
-    let mut response = Response::new(Body::from_stream(stream::iter([Ok(first)]).chain(rest)));
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
-    Ok(response)
 }
 
 /// Validates the `limit` parameter, which only the paged format takes.

@@ -3,19 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, extract::State, response::Response};
-use bytes::Bytes;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-use zledger_types::{BankId, FeedPage, Principal};
+use zledger_types::{AccountEntry, BankId, FeedPage, Principal};
 
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role, format_principal},
     activity::{
-        ChunkSource, FeedCursors, NDJSON_CONTENT_TYPE, append_json_line, stream_chunks,
+        FeedCursors, NDJSON_CONTENT_TYPE, PageSource, append_json_line, stream_pages,
         validate_limit,
     },
     decode::Query,
@@ -24,7 +23,7 @@ use crate::{
 };
 
 /// How often a following stream looks for new events.
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A following stream ends after this time, which bounds the life of an abandoned one.
 const FOLLOW_DURATION: Duration = Duration::from_secs(60);
 
@@ -71,25 +70,33 @@ pub(crate) async fn get_events<B: Backend>(
         return Err(Error::for_invalid_field("follow", true, "only format=ndjson can follow"));
     }
     let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
-    let reader = FeedReader {
-        bank,
-        sequence: cursors.decode(query.cursor.as_deref().unwrap_or_default())?,
-        limit: validate_limit(query.limit, is_paged)?,
-        cursors,
-        service,
-        has_more: true,
-        end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
-    };
-    match is_paged {
-        true => reader.render_page().await,
-        false => stream_chunks(NDJSON_CONTENT_TYPE, reader).await,
+    let mut sequence = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
+    let limit = validate_limit(query.limit, is_paged)?;
+    let end_time = Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO };
+    let mut reader =
+        FeedReader { service: service.clone(), bank, sequence, limit, has_more: true, end_time };
+    if is_paged {
+        let entries = reader.read_entries().await?;
+        let (next_cursor, has_more) = (cursors.encode(reader.sequence), reader.has_more);
+        return (service.render_reply(entries.len(), move |renderer| {
+            let events = renderer.render_events(entries, sequence, &cursors).collect();
+            Ok(api::FeedPage { events, next_cursor, has_more })
+        }))
+        .await;
     }
+    let renderer = service.renderer.clone();
+    let encode_page = move |entries, output: &mut Vec<u8>| {
+        for event in renderer.render_events(entries, sequence, &cursors) {
+            append_json_line(&event, output);
+            sequence = event.sequence;
+        }
+    };
+    stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await
 }
 
 struct FeedReader<B> {
     service: Arc<Service<B>>,
     bank: BankId,
-    cursors: FeedCursors,
     /// The sequence number of the last event that was read.
     sequence: u64,
     limit: usize,
@@ -99,42 +106,33 @@ struct FeedReader<B> {
 }
 
 impl<B: Backend> FeedReader<B> {
-    async fn read_page(&self) -> Result<FeedPage> {
+    async fn read_entries(&mut self) -> Result<Vec<AccountEntry>> {
         let read = self.service.backend.read_feed(self.bank, self.sequence, self.limit);
-        Ok(self.service.page_queue.run_read(read).await?)
-    }
-
-    async fn render_page(self) -> Result<Response> {
-        let FeedPage { entries, has_more } = self.read_page().await?;
-        let Self { service, cursors, sequence, .. } = self;
-        (service.render_reply(entries.len(), move |renderer| {
-            let next_cursor = cursors.encode(sequence + entries.len() as u64);
-            let events = renderer.render_events(entries, sequence, &cursors).collect();
-            Ok(api::FeedPage { events, next_cursor, has_more })
-        }))
-        .await
+        let FeedPage { entries, has_more } = self.service.page_queue.run_read(read).await?;
+        (self.sequence, self.has_more) = (self.sequence + entries.len() as u64, has_more);
+        Ok(entries)
     }
 }
 
-impl<B: Backend> ChunkSource for FeedReader<B> {
-    async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
-        if !self.has_more {
-            if Instant::now() >= self.end_time {
-                return Ok(None);
-            }
-            sleep(POLL_INTERVAL).await;
+impl<B: Backend> PageSource for FeedReader<B> {
+    type Page = Vec<AccountEntry>;
+
+    /// The first page may be empty, so that the reply starts at once.
+    async fn read_next_page(&mut self) -> Result<Option<Self::Page>> {
+        if self.has_more {
+            return self.read_entries().await.map(Some);
         }
-        let FeedPage { entries, has_more } = self.read_page().await?;
-        let (renderer, cursors) = (self.service.renderer.clone(), self.cursors.clone());
-        let (sequence, count) = (self.sequence, entries.len());
-        (self.sequence, self.has_more) = (sequence + count as u64, has_more);
-        (self.service.run_job(count, move || {
-            let mut output = Vec::new();
-            for event in renderer.render_events(entries, sequence, &cursors) {
-                append_json_line(&event, &mut output);
+        while Instant::now() < self.end_time {
+            sleep(POLL_INTERVAL).await;
+            let entries = self.read_entries().await?;
+            if !entries.is_empty() {
+                return Ok(Some(entries));
             }
-            Ok(Some(output.into()))
-        }))
-        .await
+        }
+        Ok(None)
+    }
+
+    fn count_items(page: &Self::Page) -> usize {
+        page.len()
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::{Extension, extract::State, response::Response};
-use bytes::Bytes;
 use jiff::Timestamp;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -17,7 +16,7 @@ use crate::{
     Backend,
     access::{Operation, check_role},
     activity::{
-        ChunkSource, NdjsonEncoder, STREAM_PAGE_ITEMS, decode_statement_cursor, stream_chunks,
+        NdjsonEncoder, PageSource, STREAM_PAGE_ITEMS, decode_statement_cursor, stream_pages,
         validate_limit,
     },
     decode::{PathParameter, Query},
@@ -79,12 +78,10 @@ pub(crate) async fn get_account_statement<B: Backend>(
         }
     };
     if let Some(encoder) = encoder {
-        let content_type = encoder.get_content_type();
-        let stream = StatementStream { service, rest: Some((cursor, encoder)), is_first: true };
-        return stream_chunks(content_type, stream).await;
+        return stream_statement(service, cursor, encoder).await;
     }
     let page = read_page(&service, cursor, limit).await?;
-    let item_count = page.entries.len() + page.open_holds.len();
+    let item_count = StatementReader::<B>::count_items(&page);
     service.render_reply(item_count, |renderer| Ok(renderer.render_statement_page(page))).await
 }
 
@@ -136,30 +133,39 @@ async fn read_page<B: Backend>(
     Ok(service.page_queue.run_read(service.backend.read_statement(cursor, limit)).await?)
 }
 
-struct StatementStream<B> {
+async fn stream_statement<B: Backend>(
     service: Arc<Service<B>>,
-    /// `None` after the last page.
-    rest: Option<(StatementCursor, Box<dyn StatementEncoder>)>,
-    is_first: bool,
+    cursor: StatementCursor,
+    mut encoder: Box<dyn StatementEncoder>,
+) -> Result<Response> {
+    let (content_type, renderer) = (encoder.get_content_type(), service.renderer.clone());
+    let mut is_first = true;
+    let encode_page = move |page, output: &mut Vec<u8>| {
+        let lines = renderer.render_statement_page(page).into_lines(std::mem::take(&mut is_first));
+        lines.for_each(|line| encoder.encode_line(&line, output));
+    };
+    let reader = StatementReader { service: service.clone(), cursor };
+    stream_pages(service, content_type, reader, encode_page).await
 }
 
-impl<B: Backend> ChunkSource for StatementStream<B> {
-    async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
-        let Some((cursor, mut encoder)) = self.rest.take() else { return Ok(None) };
-        let page = read_page(&self.service, cursor, STREAM_PAGE_ITEMS).await?;
-        let (renderer, is_first) =
-            (self.service.renderer.clone(), std::mem::take(&mut self.is_first));
-        let (cursor, item_count) =
-            (page.cursor.clone(), page.entries.len() + page.open_holds.len());
-        let encode_page = move || {
-            let mut output = Vec::new();
-            for line in renderer.render_statement_page(page).into_lines(is_first) {
-                encoder.encode_line(&line, &mut output);
-            }
-            Ok((output, encoder))
-        };
-        let (output, encoder) = self.service.run_job(item_count, encode_page).await?;
-        self.rest = (cursor.section != StatementSection::End).then_some((cursor, encoder));
-        Ok(Some(output.into()))
+struct StatementReader<B> {
+    service: Arc<Service<B>>,
+    cursor: StatementCursor,
+}
+
+impl<B: Backend> PageSource for StatementReader<B> {
+    type Page = StatementPage;
+
+    async fn read_next_page(&mut self) -> Result<Option<StatementPage>> {
+        if self.cursor.section == StatementSection::End {
+            return Ok(None);
+        }
+        let page = read_page(&self.service, self.cursor.clone(), STREAM_PAGE_ITEMS).await?;
+        self.cursor = page.cursor.clone();
+        Ok(Some(page))
+    }
+
+    fn count_items(page: &StatementPage) -> usize {
+        page.entries.len() + page.open_holds.len()
     }
 }
