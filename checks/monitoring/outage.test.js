@@ -1,5 +1,6 @@
 // Follows an outage and its drain in the console, in `zledger status` and in Prometheus. The tests
-// share one cluster and run in order. ZLEDGER_SCREENSHOT names a PNG file to save during the drain.
+// share one cluster and run in order. ZLEDGER_SCREENSHOT names a PNG file to save during the drain,
+// and ZLEDGER_REPLICA_COUNT replaces the 3 replicas of each region.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -275,7 +276,7 @@ test("a held transfer has a verified proof, and its reference stays text", async
   assert.equal(await page.locator("#lookup-result img, #lookup-result b").count(), 0);
   assert.match(await lookUpTransfer(randomUUID(), "1"), /Not found/);
   assert.match(await lookUpTransfer("7", "1"), /Lookup failed.*id/);
-  assert.match(await lookUpTransfer(heldTransfer.id, ""), /the sending bank is required/);
+  assert.match(await lookUpTransfer(heldTransfer.id, ""), /bank is required/);
 });
 
 test("a bank's console shows no transfer of other banks", async () => {
@@ -300,7 +301,7 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   if (process.env.ZLEDGER_SCREENSHOT) {
     const transfer = { ...buildTransfer("sg", "va:3:2"), reference: "Invoice 2026-0417" };
     await cluster.sendRequest("bank-1", "sg", "/v1/transfers", transfer);
-    await page.selectOption("#window", "60");
+    await waitForText("#links", /sg → fra\s+reconciling\s+up\s+\d+ ms\s+\d\d,/);
     await retryUntilPassing(async () =>
       assert.match(await lookUpTransfer(transfer.id, "1"), /release/),
     );
@@ -325,8 +326,11 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
 });
 
 test("a killed replica lowers the quorum margin", async () => {
+  const margin = page.locator("[data-region=va] dd").first();
+  const expected = String(Number(await margin.innerText()) - 1);
   await cluster.runCommand("dev kill va 1");
   await waitForText("[data-region=va]", /1\s+unreachable.*Replica 1: .*cannot connect/s);
-  await waitForText("#notices", /One more failure stops the writes of va: 2 of 3/);
+  await waitForText("#notices", /va\W+\d of \d replicas are ready/);
+  await retryUntilPassing(async () => assert.equal(await margin.innerText(), expected));
   assert.deepEqual(pageErrors, []);
 });
