@@ -3,6 +3,7 @@
 pub mod account;
 pub mod admin;
 mod checkpoint_file;
+pub mod console;
 pub mod events;
 mod import;
 mod output;
@@ -39,6 +40,7 @@ struct Options {
 /// A client with the cluster file and credential that it was built from.
 struct Session {
     client: Client,
+    config: ClientConfig,
     cluster: ClusterFile,
     credential_name: String,
 }
@@ -65,9 +67,10 @@ impl Options {
     fn open_session(&self, default_credential: &str) -> Result<Session> {
         let cluster = self.load_cluster_file()?;
         let credential_name = self.credential.as_deref().unwrap_or(default_credential).to_owned();
-        let config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
-        let client = Client::new(&config)?.with_timeout(Duration::from_secs(self.timeout.into()));
-        Ok(Session { client, cluster, credential_name })
+        let mut config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
+        config.timeout = Duration::from_secs(self.timeout.into());
+        let client = Client::new(&config)?;
+        Ok(Session { client, config, cluster, credential_name })
     }
 
     /// Uses the credential of the bank that owns `account` unless `--credential` is given.

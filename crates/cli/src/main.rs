@@ -37,8 +37,10 @@ enum Command {
     Transfer(client::transfer::Arguments),
     /// Print a bank's event feed
     Events(client::events::Arguments),
-    /// Show every replica and link
+    /// Show every region and link, and what needs attention
     Status(client::status::Arguments),
+    /// Serve a read-only page on loopback with the status, its history and a transfer lookup
+    Console(client::console::Arguments),
     /// Print the reconciliation report and check its equations
     Reconcile(client::reconcile::Arguments),
     /// Change settings, credentials and members, with each change recorded in the chain
@@ -72,6 +74,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Transfer(arguments) => client::transfer::run(arguments),
         Command::Events(arguments) => client::events::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
+        Command::Console(arguments) => client::console::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Admin(arguments) => client::admin::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),

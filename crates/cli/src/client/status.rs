@@ -1,16 +1,13 @@
-//! `zledger status`: every replica and link of every region.
+//! `zledger status`: every region and link on one screen.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use clap::Args;
-use futures_util::future::join_all;
-use serde::Serialize;
-use zledger_client::{
-    Client,
-    api::{Link, RegionName, ReplicaRole, Status},
+use zledger_client::api::LinkMode;
+use zledger_console::{
+    LinkSummary, Monitor, Overview, PathState, RegionSummary, ReplicaReport, Severity,
 };
-use zledger_config::RegionEntry;
 
 use super::{
     Options,
@@ -18,81 +15,115 @@ use super::{
     run_to_completion,
 };
 
-/// A replica that needs longer than this for its own status is reported as unreachable.
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
+/// A drain advances in steps, which are seconds apart on a slow link.
+const MAX_POLL_COUNT: usize = 5;
+/// The time between the polls that measure a drain's rate.
+const DRAIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Arguments {
+    /// List every replica, and not only those that are unreachable or not ready
+    #[arg(long)]
+    replicas: bool,
     #[command(flatten)]
     options: Options,
 }
 
-#[derive(Serialize)]
-struct Report {
-    regions: BTreeMap<String, Vec<ReplicaReport>>,
-}
-
-/// Exactly one of `status` and `error` is present.
-#[derive(Serialize)]
-struct ReplicaReport {
-    url: String,
-    #[serde(flatten)]
-    status: Option<Status>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    error: Option<String>,
-}
-
-pub fn run(Arguments { options }: Arguments) -> Result<()> {
+pub fn run(Arguments { replicas, options }: Arguments) -> Result<()> {
     run_to_completion(async {
-        let session = options.open_session("operator")?;
-        let timeout = REPLICA_TIMEOUT.min(Duration::from_secs(options.timeout.into()));
-        let client = session.client.with_timeout(timeout);
-        let queries =
-            session.cluster.regions.iter().map(async |(name, region)| {
-                (name.clone(), query_region(&client, name, region).await)
-            });
-        let report = Report { regions: join_all(queries).await.into_iter().collect() };
-        print_document(options.json, &report, &format_report(&report))?;
-        if report.regions.values().flatten().all(|replica| replica.status.is_none()) {
-            bail!("no replica answered");
+        let mut monitor = Monitor::new(&options.open_session("operator")?.config)?;
+        let mut overview = monitor.poll_overview().await;
+        for _ in 1..MAX_POLL_COUNT {
+            if !overview.links.iter().any(needs_drain_rate) {
+                break;
+            }
+            tokio::time::sleep(DRAIN_SAMPLE_INTERVAL).await;
+            overview = monitor.poll_overview().await;
         }
+        print_document(options.json, &overview, &format_overview(&overview, replicas))?;
+        ensure!(overview.iter_statuses().next().is_some(), "no replica answered");
         Ok(())
     })
 }
 
-async fn query_region(client: &Client, name: &str, region: &RegionEntry) -> Vec<ReplicaReport> {
-    let queries = region.replicas.iter().enumerate().map(async |(index, replica)| {
-        let result = async { client.pin_replica(name, index)?.get_status(name).await }.await;
-        let error = result.as_ref().err().map(ToString::to_string);
-        ReplicaReport { url: replica.url.clone(), status: result.ok(), error }
-    });
-    join_all(queries).await
+fn needs_drain_rate(summary: &LinkSummary) -> bool {
+    summary.link.mode == LinkMode::Reconciling
+        && summary.drain.is_none_or(|drain| drain.transfers_per_second == 0.0)
 }
 
-fn format_report(report: &Report) -> String {
-    let replica_rows = report.regions.iter().flat_map(|(region, replicas)| {
-        replicas.iter().enumerate().map(|(index, replica)| format_replica(region, index, replica))
-    });
-    let header = ["REGION", "REPLICA", "ROLE", "TERM", "HEIGHT", "CHECKPOINT", "STATE"];
-    let mut text = format_table(header, replica_rows);
-    let views = report.regions.values().filter_map(|replicas| select_newest_status(replicas));
-    let link_rows = views.clone().flat_map(|status| {
-        status.links.iter().map(|(peer, link)| format_link(&status.region, peer, link))
-    });
-    let header = ["FROM", "TO", "MODE", "RTT_MS", "BUFFERED", "OLDEST_HELD_MS", "SENT", "REFUNDED"];
-    text += &format!("\n{}", format_table(header, link_rows));
-    for status in views {
-        for alarm in &status.alarms {
-            text += &format!("\nALARM in {}: {} of {}", status.region, alarm.kind, alarm.region);
+fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
+    let header = [
+        "REGION",
+        "LEADER",
+        "READY",
+        "QUORUM_MARGIN",
+        "HEIGHT",
+        "MAX_LAG",
+        "CHECKPOINT",
+        "AGE",
+        "DISK_HEADROOM",
+    ];
+    let rows = overview.summaries.iter().map(|(name, summary)| format_region(name, summary));
+    let mut sections = vec![format_table(header, rows)];
+    if !overview.links.is_empty() {
+        let header =
+            ["LINK", "MODE", "PATH", "RTT", "BACKLOG", "OLDEST", "DRAIN/S", "LEFT", "VALUE"];
+        sections.push(format_table(header, overview.links.iter().map(format_link)));
+    }
+    let mut rows = Vec::new();
+    for (region, replicas) in &overview.regions {
+        for (index, replica) in replicas.iter().enumerate() {
+            if lists_all_replicas || !replica.status.as_ref().is_some_and(|status| status.ready) {
+                rows.push(format_replica(region, index, replica));
+            }
         }
     }
-    text
+    if !rows.is_empty() {
+        let header = ["REGION", "REPLICA", "ROLE", "TERM", "HEIGHT", "DISK_HEADROOM", "STATE"];
+        sections.push(format_table(header, rows));
+    }
+    sections.push(format_notices(overview));
+    sections.join("\n")
 }
 
-/// Selects the leader of the highest term, or else the replica that has applied most.
-fn select_newest_status(replicas: &[ReplicaReport]) -> Option<&Status> {
-    let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
-    statuses.max_by_key(|status| (status.term, status.role == ReplicaRole::Leader, status.height))
+fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
+    [
+        name.into(),
+        format_optional(summary.leader),
+        format!("{}/{}", summary.ready_count, summary.replica_count),
+        format_optional(summary.quorum_margin),
+        format_optional(summary.height),
+        format_optional(summary.max_lag_blocks),
+        format_optional(summary.checkpoint),
+        format_optional(summary.checkpoint_age_ms.map(format_duration)),
+        format_optional(summary.min_headroom_bytes.map(format_bytes)),
+    ]
+}
+
+fn format_link(
+    LinkSummary { source, destination, path, link, drain }: &LinkSummary,
+) -> [String; 9] {
+    let path = match path {
+        PathState::Up => "up",
+        PathState::Down => "DOWN",
+        PathState::Unknown => "unknown",
+    };
+    let remaining_ms = drain.and_then(|drain| drain.remaining_seconds).map(|it| (it * 1e3) as u64);
+    let amounts =
+        link.buffered_amounts.iter().filter(|(_, it)| !it.trim_matches(['0', '.']).is_empty());
+    let amounts: Vec<_> =
+        amounts.map(|(currency, amount)| format!("{amount} {currency}")).collect();
+    [
+        format!("{source} -> {destination}"),
+        link.mode.to_string(),
+        path.into(),
+        format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
+        link.buffered_count.to_string(),
+        format_optional(link.oldest_held_age_ms.map(format_duration)),
+        format_optional(drain.map(|drain| drain.transfers_per_second.round())),
+        format_optional(remaining_ms.map(format_duration)),
+        format_optional((!amounts.is_empty()).then(|| amounts.join(", "))),
+    ]
 }
 
 fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [String; 7] {
@@ -108,22 +139,36 @@ fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [Strin
         format_optional(status.map(|status| status.role)),
         format_optional(status.map(|status| status.term)),
         format_optional(status.map(|status| status.height)),
-        format_optional(status.map(|status| status.checkpoint)),
+        format_optional(status.map(|status| format_bytes(status.storage.get_headroom_bytes()))),
         state,
     ]
 }
 
-fn format_link(region: &RegionName, peer: &RegionName, link: &Link) -> [String; 8] {
-    [
-        region.to_string(),
-        peer.to_string(),
-        link.mode.to_string(),
-        format_optional(link.rtt_ms),
-        link.buffered_count.to_string(),
-        format_optional(link.oldest_held_age_ms),
-        link.sent_count.to_string(),
-        link.refunded_count.to_string(),
-    ]
+fn format_notices(overview: &Overview) -> String {
+    if overview.notices.is_empty() {
+        return "Nothing needs attention.".into();
+    }
+    let lines = overview.notices.iter().map(|notice| {
+        let severity = match notice.severity {
+            Severity::Critical => "CRITICAL",
+            Severity::Warning => "warning",
+        };
+        format!("{severity}: {} [{}]\n", notice.text, notice.alert)
+    });
+    lines.collect()
+}
+
+fn format_duration(milliseconds: u64) -> String {
+    match milliseconds / 1000 {
+        0 => format!("{milliseconds}ms"),
+        ..60 => format!("{:.1}s", milliseconds as f64 / 1e3),
+        seconds @ ..3600 => format!("{}m{:02}s", seconds / 60, seconds % 60),
+        seconds => format!("{}h{:02}m", seconds / 3600, seconds / 60 % 60),
+    }
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    format!("{:.1}GiB", byte_count as f64 / f64::from(1 << 30))
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {

@@ -159,7 +159,10 @@ impl Fixture {
 
         let reply = client.send_raw_request(&replica.region, Method::GET, "/metrics", "").await;
         let metrics = String::from_utf8(reply.unwrap().into()).unwrap();
-        let expected = format!("zledger_alarm{{region=\"sg\",kind=\"{}\"}} 1", alarm.kind);
+        let expected = format!(
+            r#"zledger_alarm{{kind="{}",region="{}",replica="{}",subject="sg"}} 1"#,
+            alarm.kind, status.region, status.replica
+        );
         assert!(metrics.lines().any(|line| line == expected), "{metrics}");
         status
     }
