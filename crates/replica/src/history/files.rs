@@ -17,6 +17,8 @@ use crate::activity::ActivityIndex;
 pub(crate) const DERIVED_PREFIX: &str = "derived-";
 /// Starts the name of every file of the id index.
 pub(crate) const INDEX_NAME: &str = "derived-ids";
+/// A derived file without a header.
+pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
 
 /// Records, each with one leaf in a Merkle tree.
 #[derive(Clone)]
@@ -105,8 +107,11 @@ impl Files {
                 resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
             })
         });
-        let is_own_name =
-            |name: &String| name.starts_with(DERIVED_PREFIX) && !name.starts_with(INDEX_NAME);
+        let is_own_name = |name: &String| {
+            name.starts_with(DERIVED_PREFIX)
+                && !name.starts_with(INDEX_NAME)
+                && name != SCRUB_POSITION_NAME
+        };
         Ok(Self {
             blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,

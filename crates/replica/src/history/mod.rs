@@ -22,7 +22,9 @@ use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
 
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, decode_block, report_rewritten_block};
-pub(crate) use self::files::{DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SnapshotLayout};
+pub(crate) use self::files::{
+    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
+};
 pub(crate) use self::reader::{HistoryReader, Side};
 use self::resolutions::Resolution;
 

@@ -11,7 +11,7 @@ use zledger_types::Hash;
 use zledger_types::encoding::{Format, Tag};
 
 use super::Stage;
-use crate::history::DERIVED_PREFIX;
+use crate::history::SCRUB_POSITION_NAME;
 
 /// Exceeds the hash and a [`Stage`] with the largest frontier.
 const MAX_FILE_BYTES: u64 = 4096;
@@ -22,7 +22,7 @@ impl Format for Stage {
 
 /// Returns `None` if no intact position is stored.
 pub(super) fn load_position(disk: &dyn Disk) -> Option<Stage> {
-    let file = disk.open(&get_file_name()).ok()?;
+    let file = disk.open(SCRUB_POSITION_NAME).ok()?;
     let mut bytes = vec![0; file.get_length().ok()?.min(MAX_FILE_BYTES) as usize];
     file.read_at(0, &mut bytes).ok()?;
     let (hash, encoding) = bytes.split_first_chunk()?;
@@ -30,16 +30,12 @@ pub(super) fn load_position(disk: &dyn Disk) -> Option<Stage> {
 }
 
 pub(super) fn store_position(disk: &dyn Disk, stage: &Stage) -> io::Result<()> {
-    let file = disk.open(&get_file_name()).or_else(|_| disk.create(&get_file_name()))?;
+    let file = disk.open(SCRUB_POSITION_NAME).or_else(|_| disk.create(SCRUB_POSITION_NAME))?;
     let bytes = [&stage.compute_hash().0[..], &stage.encode()].concat();
     file.write_at(0, &bytes)?;
     file.set_length(bytes.len() as u64)
 }
 
 pub(super) fn remove_position(disk: &dyn Disk) -> io::Result<()> {
-    disk.remove(&get_file_name())
-}
-
-fn get_file_name() -> String {
-    format!("{DERIVED_PREFIX}scrub-position")
+    disk.remove(SCRUB_POSITION_NAME)
 }

@@ -236,7 +236,9 @@ fn replica_that_restarts_often_finishes_a_scrub_pass() {
         region.kill(0);
         region.start(0);
         region.run_for(2500);
-        region.get_status(0).storage.scrub_pass_count
+        let storage = region.get_status(0).storage;
+        assert_eq!(storage.last_damage, None);
+        storage.scrub_pass_count
     };
     let pass_counts: Vec<_> = [0; 8].iter().map(count_passes).collect();
     assert_eq!(pass_counts[0], 0, "a pass must outlast one process");
