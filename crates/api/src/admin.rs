@@ -77,7 +77,7 @@ pub struct LinkSettings {
     pub relapse_decay_ms: u64,
     /// An autonomous link that answers probes is flushed when its oldest hold is this old.
     pub flush_age_ms: u64,
-    /// New transfers to a region are refused while this many are buffered for it.
+    /// The capacity of the outbox for one region, of which one bank gets at most half.
     pub max_buffered_count: u64,
 }
 

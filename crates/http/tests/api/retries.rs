@@ -96,6 +96,16 @@ async fn later_refusals_do_not_hide_an_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn stopped_channel_is_not_retried() {
+    let cluster = Cluster::start();
+    cluster.lock_state("sg").failures.push_back(ServiceError::Stopped("cause".into()));
+    let client = cluster.create_client("bank-1");
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::ChannelStopped), "{error}");
+    assert_eq!(cluster.lock_state("sg").submissions, [0]);
+}
+
+#[tokio::test]
 async fn client_waits_for_retry_after() {
     let cluster = Cluster::start();
     cluster.lock_state("sg").failures.push_back(ServiceError::Overloaded("queue is full".into()));
