@@ -191,6 +191,13 @@ func TestRunningCluster(t *testing.T) {
 			return err
 		})
 
+		if expected.stepCount == 3 {
+			path := fmt.Sprintf("/v1/transfers/%s/proof?checkpoint=%d", sent.ID, document.Checkpoint)
+			status, err := verifyProof(pollReply[proofDocument](c.createClient(t, "bank-1", "fra"), path, nil, nil), tree.Root)
+			requireSuccess(t, err)
+			requireEqual(t, "the status at the destination", status, expected.status)
+		}
+
 		var proof transferProof
 		requireSuccess(t, decodeValue(document.Proof, &proof))
 		requireSuccess(t, root.verifyCheckpoint(&proof.Checkpoint))

@@ -212,9 +212,15 @@ func decodeParcel(data []byte, sender region, name streamName) (first, count uin
 		return holds.FirstSequence, uint64(len(holds.Transfers)), isValid
 	}
 	var outcomes outcomeParcel
-	isValid = decodeValue(data, &outcomes) == nil
-	for index, refusal := range outcomes.Refusals {
-		isValid = isValid && refusal.Offset < outcomes.Count && (index == 0 || outcomes.Refusals[index-1].Offset < refusal.Offset)
-	}
+	isValid = decodeValue(data, &outcomes) == nil && outcomes.hasValidOffsets()
 	return outcomes.FirstSequence, uint64(outcomes.Count), isValid
+}
+
+func (parcel *outcomeParcel) hasValidOffsets() bool {
+	for index, refusal := range parcel.Refusals {
+		if refusal.Offset >= parcel.Count || index > 0 && parcel.Refusals[index-1].Offset >= refusal.Offset {
+			return false
+		}
+	}
+	return true
 }

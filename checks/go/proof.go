@@ -33,8 +33,8 @@ type readableTransfer struct {
 
 type readableStep struct {
 	Kind, Region string
-	Height       uint64
-	Index        uint32
+	Height       *uint64
+	Index        *uint32
 }
 
 // statuses has the status that each legal sequence of steps establishes.
@@ -60,7 +60,14 @@ func verifyProof(document proofDocument, root tlog.Hash) (string, error) {
 	if err := proof.verifyPaths(root); err != nil {
 		return "", err
 	}
-	kinds := proof.classifySteps()
+	steps, err := proof.listSteps(root)
+	if err != nil {
+		return "", err
+	}
+	var kinds []string
+	for _, step := range steps {
+		kinds = append(kinds, step.Kind)
+	}
 	status, isLegal := statuses[strings.Join(kinds, " ")]
 	if !isLegal {
 		return "", fmt.Errorf("the steps %q are not the history of one transfer", kinds)
@@ -70,11 +77,7 @@ func verifyProof(document proofDocument, root tlog.Hash) (string, error) {
 	}
 	expected := document
 	expected.Version, expected.Checkpoint, expected.Root = 1, proof.Checkpoint.Number, hexHash(root)
-	expected.Transfer, expected.Steps = proof.renderTransfer(), nil
-	for index, step := range proof.Steps {
-		name := proof.getRegionName(step.Header.Region)
-		expected.Steps = append(expected.Steps, readableStep{kinds[index], name, step.Header.Height, step.Index})
-	}
+	expected.Transfer, expected.Steps = proof.renderTransfer(), steps
 	if !reflect.DeepEqual(document, expected) {
 		return "", fmt.Errorf("the readable fields differ from %+v and %+v", expected.Transfer, expected.Steps)
 	}
@@ -98,23 +101,91 @@ func (proof *transferProof) verifyPaths(root tlog.Hash) error {
 	return leaf.Cut.verifyBalance()
 }
 
-// getRequest requires that the first step is a transfer's request.
+// getRequest returns what the first step says about the transfer's request, or nil.
 func (proof *transferProof) getRequest() (*transfer, outcome) {
-	first := proof.Steps[0].Event.Request
-	return first.Request.Transfer, first.Outcome
+	if first := proof.Steps[0].Event; first.Request != nil {
+		return first.Request.Request.Transfer, first.Request.Outcome
+	} else if first.Decision != nil {
+		return &first.Decision.Transfer, outcome{Held: &struct{ Sequence uint64 }{first.Decision.Sequence}}
+	}
+	return nil, outcome{}
 }
 
-// classifySteps returns "invalid" for a step that does not meet the conditions of its kind.
-func (proof *transferProof) classifySteps() (kinds []string) {
-	if len(proof.Steps) == 0 || proof.Steps[0].Event.Request == nil || proof.Steps[0].Event.Request.Request.Transfer == nil {
-		return nil
+// listSteps returns the steps that have events, and those that the other region's head proves.
+func (proof *transferProof) listSteps(root tlog.Hash) (steps []readableStep, err error) {
+	if len(proof.Steps) == 0 {
+		return nil, errors.New("the proof has no step")
 	}
+	sent, result := proof.getRequest()
+	if sent == nil {
+		return nil, errors.New("the first step is not of a transfer")
+	}
+	source, destination := sent.DebitAccount.getRegion(), sent.CreditAccount.getRegion()
+	var refusal *reason
+	if proof.Outcome != nil {
+		if refusal, err = proof.verifyOutcome(root); err != nil {
+			return nil, err
+		}
+	}
+	for index, kind := range proof.classifyEvents(refusal) {
+		step := &proof.Steps[index]
+		steps = append(steps, readableStep{kind, proof.getRegionName(step.Header.Region), &step.Header.Height, &step.Index})
+		if index == 0 && proof.Outcome != nil {
+			kind := map[bool]string{false: "credit", true: "refusal"}[refusal != nil]
+			steps = append(steps, readableStep{Kind: kind, Region: proof.getRegionName(destination)})
+		}
+	}
+	if proof.Steps[0].Event.Decision == nil {
+		return steps, nil
+	}
+	counters, name := proof.Checkpoint.Cut.getChannel(source, destination), proof.getRegionName(source)
+	if len(steps) > 1 || source == destination || result.Held.Sequence >= counters.SentCount {
+		return nil, errors.New("a first decision must be the only step, on a hold that the checkpoint covers")
+	}
+	steps = []readableStep{{Kind: "hold", Region: name}, steps[0]}
+	if result.Held.Sequence < counters.ResolvedCount {
+		kind := map[string]string{"credit": "release", "refusal": "refund"}[steps[1].Kind]
+		steps = append(steps, readableStep{Kind: kind, Region: name})
+	}
+	return steps, nil
+}
+
+// verifyOutcome returns the reason why the outcome parcel refuses the hold, or nil for a credit.
+func (proof *transferProof) verifyOutcome(root tlog.Hash) (*reason, error) {
+	parcel, heads := proof.Outcome.Parcel, proof.Checkpoint.Cut
+	if earlier := proof.Outcome.Earlier; earlier != nil {
+		leaf, tree := earlier.Checkpoint, treeHead{proof.Checkpoint.Number, root}
+		if err := verifyPath(computeHash(leaf), leaf.Number-1, earlier.Path, tree); err != nil {
+			return nil, fmt.Errorf("the earlier checkpoint %d: %w", leaf.Number, err)
+		}
+		heads = leaf.Cut
+	}
+	sent, result := proof.getRequest()
+	tree := heads.getChannel(sent.CreditAccount.getRegion(), sent.DebitAccount.getRegion()).Outcomes
+	if err := verifyPath(computeHash(parcel), proof.Outcome.Index, proof.Outcome.Path, tree); err != nil {
+		return nil, fmt.Errorf("the outcome parcel: %w", err)
+	}
+	if result.Held == nil || result.Held.Sequence < parcel.FirstSequence ||
+		result.Held.Sequence-parcel.FirstSequence >= uint64(parcel.Count) ||
+		parcel.Count > maxParcelSize || !parcel.hasValidOffsets() {
+		return nil, errors.New("the outcome parcel has no valid decision on the transfer")
+	}
+	for _, refusal := range parcel.Refusals {
+		if parcel.FirstSequence+uint64(refusal.Offset) == result.Held.Sequence {
+			return &refusal.Reason, nil
+		}
+	}
+	return nil, nil
+}
+
+// classifyEvents returns "invalid" for an event that does not meet the conditions of its kind.
+// refusal is that of the outcome parcel, if any.
+func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 	sent, result := proof.getRequest()
 	source, destination := sent.DebitAccount.getRegion(), sent.CreditAccount.getRegion()
 	isHeld := func(sequence uint64, other transfer) bool {
 		return result.Held != nil && sequence == result.Held.Sequence && reflect.DeepEqual(other, *sent)
 	}
-	var refusal *reason
 	for index, step := range proof.Steps {
 		kind, expectedRegion := "invalid", source
 		switch e := step.Event; {
@@ -122,7 +193,7 @@ func (proof *transferProof) classifySteps() (kinds []string) {
 			kind = "rejection"
 		case index == 0 && result.Settled != nil && source == destination:
 			kind = "settlement"
-		case index == 0 && result.Held != nil && source != destination:
+		case index == 0 && e.Request != nil && result.Held != nil && source != destination:
 			kind = "hold"
 		case e.Decision != nil && isHeld(e.Decision.Sequence, e.Decision.Transfer):
 			if kind, expectedRegion, refusal = "credit", destination, e.Decision.Refusal; refusal != nil {

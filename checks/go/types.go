@@ -251,6 +251,17 @@ type transferProof struct {
 	Checkpoint     checkpoint
 	CheckpointPath []tlog.Hash
 	Steps          []eventProof
+	Outcome        *outcomeProof
+}
+
+type outcomeProof struct {
+	Parcel  outcomeParcel
+	Index   uint64
+	Path    []tlog.Hash
+	Earlier *struct {
+		Checkpoint checkpoint
+		Path       []tlog.Hash
+	}
 }
 
 type eventProof struct {

@@ -10,11 +10,13 @@ from .formats import (
     GENESIS_TAG,
     SIGNED_MESSAGE_TAG,
     VERSION,
+    Channel,
     Checkpoint,
     Head,
     Proof,
     Receipt,
     Signature,
+    TreeHead,
     encode_integer,
     hash_value,
 )
@@ -23,6 +25,7 @@ from .merkle import EvidenceError, verify_range
 from .record import Json
 
 ED25519_NOTE_KEY_TYPE = b"\x01"
+ENDINGS_BY_DECISION = {"credit": "release", "refusal": "refund"}
 
 
 class TrustRoot:
@@ -82,6 +85,25 @@ class TrustRoot:
             raise EvidenceError(f"the signature of {region}-{signature.replica} is bad") from error
 
 
+def list_steps(proof: Proof) -> list[Json]:
+    """Return the readable steps: the events, and what the other region's head proves."""
+    steps: list[Json] = [
+        {"kind": event.kind.replace("applied", "settlement"), "region": header.region}
+        | {"height": position.height, "index": position.event_index}
+        for (header, position, event, _hash), _event_path, _header_path in proof.steps
+    ]
+    first = proof.steps[0].chained.event
+    source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    if proof.outcome:
+        kind = "refusal" if first.sequence in proof.outcome.refusals else "credit"
+        steps.insert(1, {"kind": kind, "region": destination})
+    if first.kind in ENDINGS_BY_DECISION:
+        steps.insert(0, {"kind": "hold", "region": source})
+        if first.sequence < _get_channel(proof.checkpoint, source, destination).resolved_count:
+            steps.append({"kind": ENDINGS_BY_DECISION[first.kind], "region": source})
+    return steps
+
+
 def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> None:
     """Verify that the steps are under the checkpoint with `root`, and that none is omitted."""
     checkpoint = proof.checkpoint
@@ -94,14 +116,18 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         verify_range([header.hash], header.height - 1, header_path, *head.blocks)
     first, *later = (step.chained.event for step in proof.steps)
     source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    _verify_outcome(proof, root)
     expected_regions = [source]
-    if first.kind == "hold":
-        is_decided = first.sequence < _count_decided(checkpoint, source, destination)
+    if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
+        outgoing = _get_channel(checkpoint, source, destination)
+        if first.sequence >= outgoing.sent_count:
+            raise EvidenceError(f"checkpoint {number} does not cover the hold of {first}")
+        is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
         if is_decided and destination not in unavailable_regions:
             expected_regions.append(destination)
-        if first.sequence < checkpoint.heads[source].channels[destination].resolved_count:
+        if first.sequence < outgoing.resolved_count:
             expected_regions.append(source)
-    regions = [step.chained.header.region for step in proof.steps]
+    regions = [step["region"] for step in list_steps(proof)]
     if regions != expected_regions:
         raise EvidenceError(f"the steps are in {regions}, expected {expected_regions}")
     for event in later:
@@ -110,6 +136,20 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
             raise EvidenceError(f"the step {event} does not belong to {first}")
 
 
-def _count_decided(checkpoint: Checkpoint, source: str, destination: str) -> int:
-    head = checkpoint.heads.get(destination)
-    return head.channels[source].decided_count if head else 0
+def _verify_outcome(proof: Proof, root: bytes) -> None:
+    if not (outcome := proof.outcome):
+        return
+    first, *later = (step.chained.event for step in proof.steps)
+    source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    earlier, path = outcome.earlier or (proof.checkpoint, proof.checkpoint_path)
+    verify_range([earlier.hash], earlier.number - 1, path, proof.checkpoint.number, root)
+    tree = _get_channel(earlier, destination, source).outcomes
+    verify_range([outcome.hash], outcome.parcel_index, outcome.path, *tree)
+    reasons = {outcome.refusals.get(first.sequence), *(event.reason for event in later)}
+    if first.kind != "hold" or first.sequence not in outcome.sequences or len(reasons) > 1:
+        raise EvidenceError(f"the parcel {outcome} does not belong to {first} and {later}")
+
+
+def _get_channel(checkpoint: Checkpoint, region: str, peer: str) -> Channel:
+    head = checkpoint.heads.get(region)
+    return head.channels[peer] if head else Channel(TreeHead(0, b""), 0, 0, 0, {}, is_stopped=False)

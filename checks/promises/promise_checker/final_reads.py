@@ -1,7 +1,8 @@
 """After the faults: resolves unknown outcomes, and reads what the checks need to be exact.
 
-The proofs of all cross-region transfers give the position of every credit, refusal, release and
-refund. With the receipts, the record then has every event that changed a balance.
+The proofs of all cross-region transfers, from both of their regions, give the position of every
+credit, refusal, release and refund. With the receipts, the record then has every event that changed
+a balance.
 """
 
 import asyncio
@@ -31,6 +32,9 @@ async def read_final_state(client: Client) -> None:
     recorded = [key for key in transfers if key in history.first_events]
     held = [key for key in recorded if history.first_events[key].event.kind == "hold"]
     await _send_calls(client, map(_build_proof_call, {*held, *recorded[::10]}))
+    payees = {key: history.first_events[key].event.request.credit_account for key in held}
+    destinations = [key._replace(region=get_region(payee)) for key, payee in payees.items()]
+    await _send_calls(client, map(_build_proof_call, destinations))
     await _read_checkpoints(client, recorded[0])
 
 

@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 VERSION = 1
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
-RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 10, 11, 12
+OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 REASONS = (
     "insufficient_funds",
     "account_not_found",
@@ -101,6 +101,8 @@ class ChainedEvent(NamedTuple):
 class Channel(NamedTuple):
     """A region's counters for one peer. `flows` maps (currency, flow name) to (count, amount)."""
 
+    outcomes: TreeHead
+    sent_count: int
     resolved_count: int
     decided_count: int
     flows: dict[tuple[str, str], tuple[int, int]]
@@ -146,12 +148,24 @@ class Step(NamedTuple):
     header_path: list[bytes]
 
 
+class OutcomeProof(NamedTuple):
+    """A parcel of the destination's outcome stream. `refusals` maps sequence numbers to reasons."""
+
+    sequences: range
+    refusals: dict[int, str]
+    hash: bytes
+    parcel_index: int
+    path: list[bytes]
+    earlier: tuple[Checkpoint, list[bytes]] | None
+
+
 class Proof(NamedTuple):
     """A transfer's events under a checkpoint."""
 
     checkpoint: Checkpoint
     checkpoint_path: list[bytes]
     steps: list[Step]
+    outcome: OutcomeProof | None
 
 
 def encode_integer(value: int) -> bytes:
@@ -180,8 +194,9 @@ def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
 def decode_proof(text: str, regions: Sequence[str]) -> Proof:
     """Decode a base64 transfer proof, without verifying it."""
     reader = _Reader(text, PROOF_TAG, regions)
-    proof = Proof(reader.read_checkpoint(), reader.read_path(), reader.read_list(reader.read_step))
-    return reader.finish_value(proof)
+    checkpoint, path = reader.read_checkpoint(), reader.read_path()
+    steps, outcome = reader.read_list(reader.read_step), reader.read_optional(reader.read_outcome)
+    return reader.finish_value(Proof(checkpoint, path, steps, outcome))
 
 
 class _Reader:
@@ -341,6 +356,14 @@ class _Reader:
         chained = ChainedEvent(header, Position(header.height, index), event, leaf)
         return Step(chained, event_path, self.read_path())
 
+    def read_outcome(self) -> OutcomeProof:
+        start, first, count = self.offset, self.read_integer(), self.read_integer()
+        refusals = dict(self.read_list(lambda: (first + self.read_integer(), self.read_reason())))
+        leaf = self.hash_since(start, OUTCOME_PARCEL_TAG)
+        index, path = self.read_integer(), self.read_path()
+        earlier = self.read_optional(lambda: (self.read_checkpoint(), self.read_path()))
+        return OutcomeProof(range(first, first + count), refusals, leaf, index, path, earlier)
+
     def read_by_currency(
         self, names: Sequence[str], read_field: Callable[[], T]
     ) -> dict[tuple[str, str], T]:
@@ -351,12 +374,10 @@ class _Reader:
         return fields
 
     def read_channel(self) -> Channel:
-        _holds, _outcomes, _sent_count = (
-            self.read_tree_head(),
-            self.read_tree_head(),
-            self.read_integer(),
-        )
+        _holds = self.read_tree_head()
         return Channel(
+            outcomes=self.read_tree_head(),
+            sent_count=self.read_integer(),
             resolved_count=self.read_integer(),
             decided_count=self.read_integer(),
             flows=self.read_by_currency(

@@ -209,7 +209,7 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
         reads = history.local_reads if is_local else history.remote_reads
         reads.append(AccountRead(exchange, {match[1]: reply}))
     elif match := re.fullmatch(r"/v1/transfers/([^/]+)(/proof)?", path):
-        key = _find_key(history, exchange, match[1])
+        key = find_key(history, exchange, match[1])
         if not match[2]:
             history.transfer_reads.append(TransferRead(exchange, key, reply))
         elif reply:
@@ -220,7 +220,7 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
         history.checkpoint_reads.append(exchange)
 
 
-def _find_key(history: History, exchange: Exchange, transfer_id: str) -> Key:
+def find_key(history: History, exchange: Exchange, transfer_id: str) -> Key:
     """Return the key of a transfer that is read. The workload's banks debit only at home."""
     bank = int(get_query(exchange).get("bank") or exchange.credential.removeprefix("bank-"))
     home = next(r["name"] for r in history.record.trust_root["regions"] if bank in r["banks"])

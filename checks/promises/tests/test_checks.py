@@ -362,16 +362,17 @@ class EvidenceTest(RecordTest):
         self.assert_violation("inclusion_proofs", "document")
 
     def test_proof_omits_a_step_or_has_another_root(self) -> None:
-        exchange, proof = next((e, p) for e, _, p in self.history.proofs if len(p.steps) == 3)
+        exchange, _ = self.find_step("release")
+        [proof] = [proof for other, _, proof in self.history.proofs if other is exchange]
         root = bytes.fromhex(exchange.reply["root"])
         verify_proof(proof, root, [])
-        for steps, claimed_root in (
-            (proof.steps[:2], root),
-            (proof.steps[::2], root),
-            (proof.steps, flip_bit(root)),
+        for altered, claimed_root in (
+            (proof._replace(steps=proof.steps[:1]), root),
+            (proof._replace(outcome=None), root),
+            (proof, flip_bit(root)),
         ):
             with self.assertRaises(EvidenceError):
-                verify_proof(proof._replace(steps=steps), claimed_root, [])
+                verify_proof(altered, claimed_root, [])
 
     def test_head_lacks_a_majority_of_distinct_signers(self) -> None:
         trust_root = TrustRoot(self.record.trust_root)

@@ -78,7 +78,7 @@ pub struct Proof {
     /// The transfer.
     #[schema(value_type = TransferRequest)]
     pub transfer: TransferContent,
-    /// The proven events, in causal order.
+    /// The proven steps, in causal order.
     pub steps: Vec<ProofStep>,
     /// Regions that may hold a further step but could not be reached.
     pub unavailable_regions: Vec<RegionName>,
@@ -91,17 +91,33 @@ impl Proof {
     pub const VERSION: u32 = 1;
 }
 
-/// One proven event of a transfer.
+/// One proven step of a transfer.
+///
+/// A step of the region that served the proof is proven by its event, and has a position. A step of
+/// the other region usually has none, and is proven by that region's head in the checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProofStep {
-    /// What the event did.
+    /// What the step did.
     pub kind: StepKind,
-    /// The region whose chain holds the event.
+    /// The region that took the step.
     pub region: RegionName,
-    /// The block's height.
-    pub height: u64,
+    /// The height of the event's block.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub height: Option<u64>,
     /// The event's index in the block, from 0.
-    pub index: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub index: Option<u32>,
+}
+
+impl ProofStep {
+    /// Returns where the evidence of the step is, for people.
+    pub fn format_location(&self) -> String {
+        let region = &self.region;
+        match self.height.zip(self.index) {
+            Some((height, index)) => format!("{region} at height {height}, index {index}"),
+            None => format!("{region}, by its certified head"),
+        }
+    }
 }
 
 /// What an event did to a transfer.

@@ -27,6 +27,10 @@ pub enum AuditError {
     EventPath { step: usize, cause: ProofError },
     #[error("step {step}: the block is not under its region's head in the checkpoint: {cause}")]
     HeaderPath { step: usize, cause: ProofError },
+    #[error("checkpoint {number} is not an earlier leaf under the root: {cause}")]
+    EarlierCheckpointPath { number: u64, cause: ProofError },
+    #[error("the outcome parcel is not under the destination's head: {0}")]
+    OutcomePath(ProofError),
     #[error("step {step}: expected {expected}")]
     IllegalStep { step: usize, expected: String },
     #[error("the checkpoint covers the transfer's {event} in region {region}, but no step has it")]

@@ -1,36 +1,55 @@
-//! Checks that a proof's events are one transfer's, in a legal order.
+//! Checks that a proof's steps are one transfer's, in a legal order.
 //!
 //! ```text
 //! settlement | rejection | hold [credit] [release] | hold [refusal] [refund]
 //! ```
+//!
+//! The proof of the source starts with the request, and may have the decision as an outcome parcel.
+//! The proof of the destination has only the decision; the source's counters add the other steps.
 
 use zledger_api::StepKind;
-use zledger_types::{Event, EventProof, Outcome, Reason, RegionId, Transfer};
+use zledger_types::{
+    Cut, Event, EventProof, Outcome, OutcomeParcel, Reason, RegionId, Transfer, TransferProof,
+};
 
 use crate::AuditError;
 
-/// What a legal sequence of events says about a transfer.
+/// What a legal sequence of steps says about a transfer.
 pub struct Lifecycle<'a> {
     pub transfer: &'a Transfer,
     /// The hold's number in its channel, if there is a hold.
     pub sequence: Option<u64>,
-    /// One for each step.
-    pub kinds: Vec<StepKind>,
+    /// Not empty.
+    pub steps: Vec<Step<'a>>,
     /// The cause of the rejection, refusal or refund.
     pub reason: Option<Reason>,
 }
 
+pub struct Step<'a> {
+    pub kind: StepKind,
+    pub region: RegionId,
+    /// Absent if the region's head proves the step.
+    pub event: Option<&'a EventProof>,
+}
+
 impl<'a> Lifecycle<'a> {
-    pub fn from_steps(steps: &'a [EventProof]) -> Result<Self, AuditError> {
-        let mut lifecycle = steps.first().and_then(Self::from_request).ok_or_else(|| {
-            let expected = "a transfer's request in its debit account's region".to_owned();
-            AuditError::IllegalStep { step: 0, expected }
-        })?;
-        for (index, step) in steps.iter().enumerate().skip(1) {
-            let (kind, reason) = lifecycle.match_next_step(step).ok_or_else(|| {
-                AuditError::IllegalStep { step: index, expected: lifecycle.describe_next_step() }
+    pub fn from_proof(proof: &'a TransferProof) -> Result<Self, AuditError> {
+        let (first, cut) = (proof.steps.first(), &proof.checkpoint.cut);
+        let is_alone = proof.steps.len() == 1 && proof.outcome.is_none();
+        let from_decision = || Self::from_decision(first.filter(|_| is_alone)?, cut);
+        let mut lifecycle =
+            first.and_then(Self::from_request).or_else(from_decision).ok_or_else(|| {
+                let expected = "a transfer's request in its debit account's region, or only the \
+                            decision on a hold that the checkpoint covers";
+                AuditError::IllegalStep { step: 0, expected: expected.to_owned() }
             })?;
-            lifecycle.kinds.push(kind);
+        if let Some(outcome) = &proof.outcome {
+            lifecycle.add_outcome(&outcome.parcel).ok_or_else(|| lifecycle.report_next_step())?;
+        }
+        for step in &proof.steps[1..] {
+            let (kind, reason) =
+                lifecycle.match_next_step(step).ok_or_else(|| lifecycle.report_next_step())?;
+            lifecycle.steps.push(Step { kind, region: step.header.region, event: Some(step) });
             lifecycle.reason = reason;
         }
         Ok(lifecycle)
@@ -45,7 +64,7 @@ impl<'a> Lifecycle<'a> {
     }
 
     pub fn get_last_kind(&self) -> StepKind {
-        self.kinds[self.kinds.len() - 1]
+        self.steps[self.steps.len() - 1].kind
     }
 
     fn from_request(step: &'a EventProof) -> Option<Self> {
@@ -62,8 +81,42 @@ impl<'a> Lifecycle<'a> {
         (step.header.region == source).then(|| Self {
             transfer,
             sequence,
-            kinds: vec![kind],
+            steps: vec![Step { kind, region: source, event: Some(step) }],
             reason,
+        })
+    }
+
+    fn from_decision(step: &'a EventProof, cut: &Cut) -> Option<Self> {
+        let Event::Decision { sequence, ref transfer, refusal } = step.event else { return None };
+        let (source, destination) =
+            (transfer.debit_account.region(), transfer.credit_account.region());
+        let channel = cut.get_channel(source, destination).filter(|channel| {
+            sequence < channel.sent_count
+                && source != destination
+                && step.header.region == destination
+        })?;
+        let (decision, ending) = match refusal {
+            None => (StepKind::Credit, StepKind::Release),
+            Some(_) => (StepKind::Refusal, StepKind::Refund),
+        };
+        let mut steps = vec![
+            Step { kind: StepKind::Hold, region: source, event: None },
+            Step { kind: decision, region: destination, event: Some(step) },
+        ];
+        if sequence < channel.resolved_count {
+            steps.push(Step { kind: ending, region: source, event: None });
+        }
+        Some(Self { transfer, sequence: Some(sequence), steps, reason: refusal })
+    }
+
+    /// Adds the decision that `parcel` has on the hold, or returns `None` if it has none.
+    fn add_outcome(&mut self, parcel: &OutcomeParcel) -> Option<()> {
+        let sequence = self.sequence?;
+        let is_in_range = (parcel.first_sequence..parcel.get_end()).contains(&sequence);
+        (is_in_range && parcel.is_valid()).then(|| {
+            self.reason = parcel.find_refusal(sequence);
+            let kind = self.reason.map_or(StepKind::Credit, |_| StepKind::Refusal);
+            self.steps.push(Step { kind, region: self.get_destination(), event: None });
         })
     }
 
@@ -95,15 +148,16 @@ impl<'a> Lifecycle<'a> {
         }
     }
 
-    fn describe_next_step(&self) -> String {
+    fn report_next_step(&self) -> AuditError {
         let id = self.transfer.id;
-        match self.get_last_kind() {
+        let expected = match self.get_last_kind() {
             StepKind::Hold => format!("the decision on transfer {id}, or its release or refund"),
             StepKind::Credit => format!("the source's release of transfer {id}"),
             StepKind::Refusal => {
                 format!("the source's refund of transfer {id} for the same reason")
             }
             kind => format!("no step after the {kind} of transfer {id}"),
-        }
+        };
+        AuditError::IllegalStep { step: self.steps.len(), expected }
     }
 }

@@ -5,10 +5,12 @@ use serde::Serialize;
 use zledger_api::{self as api, OutcomeStatus, StepKind};
 use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
-use zledger_types::{Cut, EventProof, Hash, RegionId, TransferProof, TreeHead};
+use zledger_types::{
+    Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof, TransferProof, TreeHead,
+};
 
 use crate::AuditError;
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, Step};
 use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
 
 /// What a valid proof establishes.
@@ -29,7 +31,7 @@ pub struct ProvenTransfer {
     /// The cause of the rejection, refusal or refund.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<api::Reason>,
-    /// The proven events, in causal order.
+    /// The proven steps, in causal order.
     pub steps: Vec<api::ProofStep>,
     /// Contains the credit account's region if the checkpoint covers its decision, and the server
     /// could not obtain the proof of it.
@@ -48,7 +50,10 @@ pub fn verify_proof_document(
     for (index, step) in proof.steps.iter().enumerate() {
         verify_step(index, step, &proof.checkpoint.cut)?;
     }
-    let lifecycle = Lifecycle::from_steps(&proof.steps)?;
+    let lifecycle = Lifecycle::from_proof(&proof)?;
+    if let Some(outcome) = &proof.outcome {
+        verify_outcome(outcome, &lifecycle, &proof.checkpoint, root)?;
+    }
     let proven = describe_proof(&proof, &lifecycle, root, &document.unavailable_regions)?;
     check_field("checkpoint", &document.checkpoint, &proven.checkpoint)?;
     check_field("root", &document.root, &root.to_string())?;
@@ -75,6 +80,23 @@ fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditEr
         .map_err(|cause| AuditError::HeaderPath { step, cause })
 }
 
+fn verify_outcome(
+    OutcomeProof { parcel, index, path, earlier }: &OutcomeProof,
+    lifecycle: &Lifecycle,
+    latest: &Checkpoint,
+    root: Hash,
+) -> Result<(), AuditError> {
+    if let Some(EarlierCheckpoint { checkpoint, path }) = earlier {
+        let (number, tree) = (checkpoint.number, TreeHead { size: latest.number, root });
+        verify_inclusion(&checkpoint.compute_hash(), get_leaf_index(number), path, &tree)
+            .map_err(|cause| AuditError::EarlierCheckpointPath { number, cause })?;
+    }
+    let cut = &earlier.as_ref().map_or(latest, |earlier| &earlier.checkpoint).cut;
+    let channel = cut.get_channel(lifecycle.get_destination(), lifecycle.get_source());
+    let tree = channel.map(|channel| channel.outcomes).unwrap_or_default();
+    verify_inclusion(&parcel.compute_hash(), *index, path, &tree).map_err(AuditError::OutcomePath)
+}
+
 /// Heights and checkpoint numbers start at 1. The result for 0 is outside every tree.
 fn get_leaf_index(number: u64) -> u64 {
     number.wrapping_sub(1)
@@ -88,9 +110,9 @@ fn describe_proof(
 ) -> Result<ProvenTransfer, AuditError> {
     let checkpoint = &proof.checkpoint;
     let names = RegionNames(checkpoint.region_names.iter().map(String::as_str).collect());
-    let steps = proof.steps.iter().zip(&lifecycle.kinds).map(|(step, &kind)| {
-        let region = names.get_name(step.header.region)?;
-        Ok(api::ProofStep { kind, region, height: step.header.height, index: step.index })
+    let steps = lifecycle.steps.iter().map(|&Step { kind, region, event }| {
+        let (height, index) = event.map(|event| (event.header.height, event.index)).unzip();
+        Ok(api::ProofStep { kind, region: names.get_name(region)?, height, index })
     });
     Ok(ProvenTransfer {
         ledger: checkpoint.ledger,
@@ -128,15 +150,17 @@ fn check_completeness(
     }
     let Some(sequence) = lifecycle.sequence else { return Ok(Vec::new()) };
     let (source, destination) = (lifecycle.get_source(), lifecycle.get_destination());
-    let get_channel = |region, peer: RegionId| cut.get_head(region)?.channels.get(peer.index());
-    let has_step = |kinds: [StepKind; 2]| lifecycle.kinds.iter().any(|kind| kinds.contains(kind));
+    let has_step =
+        |kinds: [StepKind; 2]| lifecycle.steps.iter().any(|step| kinds.contains(&step.kind));
 
-    let is_resolved = get_channel(source, destination).is_some_and(|c| sequence < c.resolved_count);
+    let is_resolved =
+        cut.get_channel(source, destination).is_some_and(|c| sequence < c.resolved_count);
     if is_resolved && !has_step([StepKind::Release, StepKind::Refund]) {
         let region = names.get_name(source)?;
         return Err(AuditError::MissingStep { event: "release or refund", region });
     }
-    let is_decided = get_channel(destination, source).is_some_and(|c| sequence < c.decided_count);
+    let is_decided =
+        cut.get_channel(destination, source).is_some_and(|c| sequence < c.decided_count);
     if !is_decided || has_step([StepKind::Credit, StepKind::Refusal]) {
         return Ok(Vec::new());
     }

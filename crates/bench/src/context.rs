@@ -13,6 +13,7 @@ use zledger_config::ClusterFile;
 use crate::accounts::AccountLayout;
 use crate::history::Clock;
 use crate::parallel::count_cores;
+use crate::proof_reads::ProofCandidates;
 use crate::saved_receipts::SavedReceipts;
 use crate::scenario::{Load, Scenario};
 use crate::workload::Workload;
@@ -41,6 +42,8 @@ pub struct Context {
     pub highest_checkpoint: AtomicU64,
     /// By region.
     pub saved_receipts: Vec<SavedReceipts>,
+    /// By region. Empty unless the scenario requests proofs.
+    pub proof_candidates: Vec<ProofCandidates>,
     id_seed: u64,
     stream_count: AtomicU64,
 }
@@ -52,12 +55,16 @@ impl Context {
         let list_banks =
             |name| cluster_file.regions[name].banks[..scenario.bank_count.into()].to_vec();
         let banks = scenario.regions.iter().map(list_banks).collect();
+        let has_proof_reads =
+            scenario.list_loads()?.iter().any(|it| it.proof_reads_per_second > 0.0);
+        let sampled_regions = scenario.regions.iter().filter(|_| has_proof_reads);
         Ok(Self {
             layout: Arc::new(AccountLayout::new(&scenario, banks, nonce * 1_000_000_000 + 1)?),
             clock: Clock::start(),
             cluster_file,
             highest_checkpoint: AtomicU64::new(0),
             saved_receipts: scenario.regions.iter().map(|_| SavedReceipts::default()).collect(),
+            proof_candidates: sampled_regions.map(|_| ProofCandidates::default()).collect(),
             id_seed: SmallRng::seed_from_u64(scenario.seed ^ nonce << 32).random(),
             stream_count: AtomicU64::new(0),
             scenario,

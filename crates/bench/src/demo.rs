@@ -125,9 +125,8 @@ fn format_proof(proof: &api::Proof) -> String {
         format!("  transfer  {id}"),
         format!("            {amount} {currency} from {debit_account} to {credit_account}"),
     ];
-    for api::ProofStep { kind, region, height, index } in &proof.steps {
-        let kind = format!("{kind:?}").to_lowercase();
-        lines.push(format!("  {kind:<9} in {region}, block {height}, event {index}"));
+    for step in &proof.steps {
+        lines.push(format!("  {:<9} in {}", step.kind.to_string(), step.format_location()));
     }
     lines.join("\n")
 }

@@ -1,5 +1,7 @@
 //! Verifies samples of receipts and proofs offline, and compares them with what was sent (P5).
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -16,7 +18,6 @@ use crate::history::{Checkpoint, Outcome, Status, Transfer};
 const RECEIPT_SAMPLING_INTERVAL: u64 = 64;
 const MIN_RECEIPT_SAMPLES: usize = 4;
 const MAX_RECEIPT_BYTES: usize = 16 << 20;
-const MAX_LIVE_PROOFS: usize = 512;
 
 /// The reply to one submission.
 #[derive(Debug)]
@@ -38,6 +39,8 @@ pub struct ProofSample {
 #[derive(Debug, Default)]
 pub struct Evidence {
     pub proofs: Vec<ProofSample>,
+    /// The number of other proofs that were valid under each checkpoint number and root.
+    verified_proofs: BTreeMap<(u64, String), usize>,
     receipts: Vec<ReceiptSample>,
     receipt_bytes: usize,
     submission_count: u64,
@@ -60,15 +63,21 @@ impl Evidence {
         }
     }
 
-    pub fn offer_proof(&mut self, sample: ProofSample) {
-        if self.proofs.len() < MAX_LIVE_PROOFS {
-            self.proofs.push(sample);
-        }
+    /// Keeps the root of a proof that passed [`verify_proof`], to compare it with the checkpoint's.
+    pub fn add_verified_proof(&mut self, proof: api::Proof) {
+        *self.verified_proofs.entry((proof.checkpoint, proof.root)).or_default() += 1;
     }
 
     pub fn merge(&mut self, other: Self) {
         self.receipts.extend(other.receipts);
         self.proofs.extend(other.proofs);
+        for (key, count) in other.verified_proofs {
+            *self.verified_proofs.entry(key).or_default() += count;
+        }
+    }
+
+    pub fn count_proofs(&self) -> usize {
+        self.proofs.len() + self.verified_proofs.values().sum::<usize>()
     }
 
     pub fn count_receipts(&self) -> usize {
@@ -93,10 +102,23 @@ impl Evidence {
             }
         }
         for sample in &self.proofs {
-            if let Err(error) = verify_proof(layout, checkpoints, sample) {
+            if let Err(error) = verify_proof(layout, sample) {
                 let id = sample.transfer.id;
                 violations
                     .add(ViolationKind::InvalidProof, format_args!("transfer {id}: {error:#}"));
+            }
+        }
+        let roots = self.proofs.iter().map(|sample| (sample.proof.checkpoint, &sample.proof.root));
+        for (number, root) in roots.chain(self.verified_proofs.keys().map(|it| (it.0, &it.1))) {
+            let checkpoint = checkpoints.iter().find(|checkpoint| checkpoint.number == number);
+            let expected = checkpoint.map(|checkpoint| &checkpoint.root);
+            if expected != Some(root) {
+                violations.add(
+                    ViolationKind::InvalidProof,
+                    format_args!(
+                        "a proof has root {root} for checkpoint {number}, expected {expected:?}"
+                    ),
+                );
             }
         }
         violations
@@ -163,22 +185,9 @@ fn matches_event(
         && signed.currency.code() == sent.currency.as_str()
 }
 
-fn verify_proof(
-    layout: &AccountLayout,
-    checkpoints: &[Checkpoint],
-    sample: &ProofSample,
-) -> Result<()> {
-    let proof = &sample.proof;
-    let checkpoint = checkpoints.iter().find(|checkpoint| checkpoint.number == proof.checkpoint);
-    let checkpoint =
-        checkpoint.with_context(|| format!("checkpoint {} is unknown", proof.checkpoint))?;
-    ensure!(
-        proof.root == checkpoint.root,
-        "the proof has root {}, expected {}",
-        proof.root,
-        checkpoint.root
-    );
-    zledger_audit::verify_proof_document(proof, checkpoint.root.parse()?)?;
+/// Verifies a proof against the root that it states.
+pub fn verify_proof(layout: &AccountLayout, sample: &ProofSample) -> Result<()> {
+    zledger_audit::verify_proof_document(&sample.proof, sample.proof.root.parse()?)?;
     compare_proof(layout, sample)
 }
 
@@ -190,7 +199,7 @@ fn compare_proof(layout: &AccountLayout, sample: &ProofSample) -> Result<()> {
     let Some(first) = proof.steps.first() else { bail!("the proof has no step") };
     let position = outcome.position;
     ensure!(
-        (first.height, first.index) == (position.height.into(), position.index),
+        (first.height, first.index) == (Some(position.height.into()), Some(position.index)),
         "the proof starts with {first:?}, expected {position:?}"
     );
     let expected: &[StepKind] = match outcome.status {

@@ -41,10 +41,14 @@ pub fn check_step_expectations(
                 expect.max_cross_region_p99_ms,
                 report.cross_region_final_p99_ms,
             ),
+            ("max_proof_p99_ms", expect.max_proof_p99_ms, report.proof_p99_ms),
             ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
             ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
         ] {
             failures.extend(check_maximum(&subject, key, limit, actual));
+        }
+        if expect.max_proof_p99_ms.is_some() && report.proof_count == 0 {
+            failures.push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
         }
         // Without an oscillation, the limits on autonomous entries apply to every link.
         let is_counted = |other| {
@@ -131,6 +135,8 @@ mod tests {
             cross_region_final_p99_ms: 12.0,
             max_commit_gap_ms: 13.0,
             max_held_age_seconds: 14.0,
+            proof_p99_ms: 15.0,
+            proof_count: 1,
             acknowledged_count,
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
             ..RegionReport::default()
@@ -166,6 +172,7 @@ mod tests {
             "max_cross_region_p99_ms",
             "max_commit_gap_ms",
             "max_held_age_seconds",
+            "max_proof_p99_ms",
         ];
         for (figure, key) in (11..).zip(keys) {
             assert!(list_failures(&format!("{key} = {figure}")).is_empty(), "{key}");

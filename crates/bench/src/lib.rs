@@ -21,6 +21,7 @@ mod monitor;
 mod parallel;
 mod plot;
 mod progress;
+mod proof_reads;
 mod report;
 mod runner;
 mod saved_receipts;

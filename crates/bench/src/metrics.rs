@@ -137,6 +137,7 @@ impl RegionMeter<'_> {
         let mut report = RegionReport::default();
         self.measure_local_latency(&phase.get_interval(), baseline_p99_ms, &mut report);
         self.measure_samples(phase, &mut report);
+        self.measure_proofs(&phase.get_interval(), &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
         let gap =
@@ -212,6 +213,18 @@ impl RegionMeter<'_> {
             collect_latencies(&self.recording.finality_samples, cutoff);
         (report.send_delay_p50_ms, report.send_delay_p99_ms) =
             collect_latencies(&self.recording.send_delays, Timestamp::MAX);
+    }
+
+    fn measure_proofs(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {
+        let mut latencies = Latencies::new();
+        let reads = self.recording.proof_reads.iter();
+        for read in reads.filter(|read| interval.contains(&read.latency.scheduled_at)) {
+            latencies.record(read.latency.microseconds);
+            report.proof_count += 1;
+            report.proof_error_count += u64::from(read.is_error);
+        }
+        report.proof_p50_ms = latencies.get_quantile_ms(0.5);
+        report.proof_p99_ms = latencies.get_quantile_ms(0.99);
     }
 
     fn measure_throughput(&self, interval: &Range<Timestamp>, report: &mut RegionReport) {

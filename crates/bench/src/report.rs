@@ -96,6 +96,14 @@ pub struct RegionReport {
     pub send_delay_p50_ms: f64,
     /// 99th percentile of the same.
     pub send_delay_p99_ms: f64,
+    /// Median latency of proofs. A request that counts in `proof_error_count` has the timeout.
+    pub proof_p50_ms: f64,
+    /// 99th percentile of the same.
+    pub proof_p99_ms: f64,
+    /// Requests for the proof of a transfer that a checkpoint covered.
+    pub proof_count: u64,
+    /// Those of them that failed, or whose proof lacked the step of an unreachable region.
+    pub proof_error_count: u64,
     /// The longest interval without an acknowledgement.
     pub max_commit_gap_ms: f64,
     /// Transfers that timed out or were refused.

@@ -16,11 +16,12 @@ use crate::context::{Context, Traffic};
 use crate::documents::{
     build_account_id, build_request, convert_account, convert_outcome, convert_transfer,
 };
-use crate::evidence::{Evidence, ProofSample};
+use crate::evidence::Evidence;
 use crate::history::{
     AccountRead, ChunkedList, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer,
     TransferRecord,
 };
+use crate::proof_reads::ProofRead;
 use crate::report::RequestErrors;
 
 /// The time from a request's scheduled arrival until some later event.
@@ -39,6 +40,7 @@ pub struct Recording {
     pub finality_samples: ChunkedList<TimedSample>,
     /// Until the generator began to send the request.
     pub send_delays: ChunkedList<TimedSample>,
+    pub proof_reads: ChunkedList<ProofRead>,
     /// Replies that are wrong by themselves.
     pub violations: Violations,
     /// Requests without an answer, by kind of request.
@@ -51,6 +53,7 @@ impl Recording {
         self.evidence.merge(other.evidence);
         self.finality_samples.append(other.finality_samples);
         self.send_delays.append(other.send_delays);
+        self.proof_reads.append(other.proof_reads);
         self.violations.merge(other.violations);
         for (kind, errors) in other.errors {
             self.errors.entry(kind).or_default().merge(errors);
@@ -102,6 +105,9 @@ impl Session {
         scheduled_at: Timestamp,
     ) -> Result<Vec<Outcome>> {
         let (completed_at, result) = self.send_transfers(transfers).await;
+        if let Some(candidates) = self.context.proof_candidates.get(self.region) {
+            candidates.offer_transfers(transfers, result.as_deref().unwrap_or_default());
+        }
         let history = &mut self.recording.lock().history;
         let records = match self.traffic {
             Traffic::Live => &mut history.live_transfers,
@@ -188,15 +194,6 @@ impl Session {
             .get_proof(self.get_region_name(), transfer.id, None, None)
             .await;
         self.allow_not_found("proof_read", reply)
-    }
-
-    /// Fetches the proof of an acknowledged transfer, and keeps it for verification.
-    pub async fn sample_proof(&self, transfer: Transfer, outcome: Outcome) -> Result<()> {
-        if let Some(proof) = self.read_proof(transfer).await? {
-            let sample = ProofSample { transfer, outcome, proof, is_complete: false };
-            self.recording.lock().evidence.offer_proof(sample);
-        }
-        Ok(())
     }
 
     /// Reads an account of this region from the replica at index `replica`.

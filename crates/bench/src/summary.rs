@@ -7,7 +7,12 @@ use crate::report::{PhaseReport, Report};
 
 /// Returns the phases, the main figures and the verdict of `report`.
 pub fn format_summary(report: &Report) -> String {
-    let sections = [format_phases(report), format_figures(report), format_verdict(report)];
+    let sections = [
+        format_phases(report),
+        format_proofs(report),
+        format_figures(report),
+        format_verdict(report),
+    ];
     Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty())).join("\n\n")
 }
 
@@ -84,6 +89,27 @@ fn format_phases(report: &Report) -> String {
         "Phases (local latency, cross-region finality and commit gap in ms)\n{}",
         format_table(header, 2, rows)
     )
+}
+
+fn format_proofs(report: &Report) -> String {
+    let rows = list_phases(report).into_iter().flat_map(|(label, phase)| {
+        phase.regions.iter().filter(|(_, region)| region.proof_count > 0).map(|(name, region)| {
+            [
+                label.clone(),
+                name.clone(),
+                HumanCount(region.proof_count).to_string(),
+                format_figure(region.proof_p50_ms, 2),
+                format_figure(region.proof_p99_ms, 2),
+                region.proof_error_count.to_string(),
+            ]
+        })
+    });
+    let mut rows = rows.peekable();
+    if rows.peek().is_none() {
+        return String::new();
+    }
+    let header = ["phase", "region", "count", "p50", "p99", "errors"];
+    format!("Proofs (latency in ms)\n{}", format_table(header, 2, rows))
 }
 
 fn format_figures(report: &Report) -> String {

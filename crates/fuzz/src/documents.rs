@@ -126,6 +126,11 @@ fn rebuild_trees(proof: &mut TransferProof) -> Hash {
         let leaves = steps.iter().map(|step| step.header.compute_hash()).collect();
         let tree = MemoryTree::from_leaves(leaves);
         head.blocks = tree.head();
+        if let Some(outcome) = &mut proof.outcome {
+            (outcome.index, outcome.path, outcome.earlier) = (0, Vec::new(), None);
+            let outcomes = TreeHead { size: 1, root: outcome.parcel.compute_hash() };
+            head.channels.iter_mut().for_each(|channel| channel.outcomes = outcomes);
+        }
         for (step, index) in steps.into_iter().zip(0..) {
             let Ok(path) = prove_inclusion(&tree, index, head.blocks.size);
             step.header_path = path;

@@ -14,7 +14,7 @@ use zledger_types::{
     Account, AccountId, AccountStatus, Acknowledgement, Currency, Event, EventProof, Genesis,
     GlobalTotals, HostStatus, LinkMode, LinkStatus, Outcome, Position, PublishedCheckpoint,
     PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId, ReplicaStatus,
-    RequestResult, Status, Transfer, TransferRecord, encoding::Format,
+    RequestResult, Status, Transfer, TransferProof, TransferRecord, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -105,7 +105,7 @@ impl Renderer {
     pub fn render_proof(&self, published: &PublishedProof) -> Result<api::Proof> {
         let PublishedProof { proof, root, unavailable_regions } = published;
         let transfer = proof.steps.first().and_then(|step| step.event.get_transfer());
-        let steps = proof.steps.iter().map(|step| self.render_step(step)).collect::<Option<_>>();
+        let steps = self.render_steps(proof);
         let (transfer, steps) = transfer.zip(steps).ok_or_else(|| {
             Error::new(ProblemCode::InternalError, "the proof's steps are not those of a transfer")
         })?;
@@ -209,6 +209,38 @@ impl Renderer {
         }
     }
 
+    /// Lists the steps that have events, and those that the other region's head proves.
+    fn render_steps(&self, proof: &TransferProof) -> Option<Vec<api::ProofStep>> {
+        let steps = proof.steps.iter().map(|step| self.render_step(step));
+        let mut steps: Vec<_> = steps.collect::<Option<_>>()?;
+        let first = &proof.steps.first()?.event;
+        let Transfer { debit_account, credit_account, .. } = first.get_transfer()?;
+        let (source, destination) = (debit_account.region(), credit_account.region());
+        let create_step = |kind, region| api::ProofStep {
+            kind,
+            region: self.get_name(region),
+            height: None,
+            index: None,
+        };
+        match (first, &proof.outcome) {
+            (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(outcome)) => {
+                let refusal = outcome.parcel.find_refusal(sequence);
+                let kind = refusal.map_or(StepKind::Credit, |_| StepKind::Refusal);
+                steps.insert(1, create_step(kind, destination));
+            }
+            (&Event::Decision { sequence, refusal, .. }, _) => {
+                steps.insert(0, create_step(StepKind::Hold, source));
+                if sequence < proof.checkpoint.cut.get_channel(source, destination)?.resolved_count
+                {
+                    let kind = refusal.map_or(StepKind::Release, |_| StepKind::Refund);
+                    steps.push(create_step(kind, source));
+                }
+            }
+            _ => {}
+        }
+        Some(steps)
+    }
+
     fn render_step(&self, step: &EventProof) -> Option<api::ProofStep> {
         let kind = match step.event {
             Event::Request { outcome: Outcome::Settled, .. } => StepKind::Settlement,
@@ -221,7 +253,12 @@ impl Renderer {
             Event::Control(_) => return None,
         };
         let region = self.get_name(step.header.region);
-        Some(api::ProofStep { kind, region, height: step.header.height, index: step.index })
+        Some(api::ProofStep {
+            kind,
+            region,
+            height: Some(step.header.height),
+            index: Some(step.index),
+        })
     }
 
     pub fn render_position(&self, Position { height, index }: Position) -> api::Position {

@@ -38,6 +38,14 @@ pub trait Ports {
 
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;
+
+    /// Like [`Self::run_blocking`], at a priority below that of a local transfer's threads.
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        self.run_blocking(work)
+    }
 }
 
 /// An instruction to the transport between regions.

@@ -39,7 +39,7 @@ pub enum Call {
     ReadMirror(AccountId, u64),
     /// Reads the highest head that the callee certified as a leader.
     ReadCertifiedHead,
-    /// Proves the callee's events of a transfer.
+    /// Proves the callee's events of a transfer, which the caller has not received yet.
     ProveSteps {
         /// The callee's part in the transfer.
         side: Side,
@@ -77,9 +77,11 @@ impl Call {
                 .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
-                match reader.covers(height) {
-                    true => CallResult::Steps(reader.prove_steps(side, source, key, height)?),
-                    false => CallResult::Unavailable,
+                match reader.find_first_event(side, Some(source), key)? {
+                    Some(first) if reader.covers(height) => {
+                        CallResult::Steps(reader.prove_steps(&first, height)?)
+                    }
+                    _ => CallResult::Unavailable,
                 }
             }
         })

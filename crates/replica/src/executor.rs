@@ -74,7 +74,7 @@ impl Executor {
         let changes_view = block.is_sealed
             || !block.commands.is_empty()
             || self.ledger.administration().changed_height == entry.index;
-        let block = ExecutedBlock::new(block, BlockRecord { header, results }, Some(tree));
+        let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.weight_since_snapshot += block.get_weight() as u64;
         let history = &self.context.history;
         let durable_height = self.context.consensus_status.lock().durable_index;

@@ -3,9 +3,9 @@
 //! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
 //! dropped when that is exhausted. `docs/back-pressure.md` lists every queue and its bound.
 
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
+use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use tokio::sync::mpsc;
@@ -19,6 +19,7 @@ use zledger_wan::Wan;
 use crate::marker::MarkerFile;
 use crate::peers::PeerQueue;
 use crate::queue::{Budget, Charge, Queued};
+use crate::threads::lower_priority;
 
 pub(crate) struct Senders {
     node: mpsc::UnboundedSender<Queued<NodeInput>>,
@@ -134,5 +135,22 @@ impl Ports for ServerPorts {
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
         tokio::task::block_in_place(work)
+    }
+
+    /// A thread cannot raise its priority again, so each call has its own.
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        self.run_blocking(|| {
+            thread::scope(|scope| {
+                let builder = thread::Builder::new().name("export".to_owned());
+                let handle = builder.spawn_scoped(scope, || {
+                    lower_priority();
+                    work()
+                })?;
+                handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+        })
     }
 }

@@ -83,6 +83,9 @@ define_counters! {
     LocalRead: "Local accounts were read.",
     RemoteRead: "A remote account was read.",
     CrossRegionProof: "A proof with a hold, a decision and a resolution was verified.",
+    DestinationProof: "A proof had the source's counters instead of its events.",
+    EarlierCheckpointProof: "A proof had an outcome parcel under an earlier checkpoint.",
+    FetchedProof: "A proof had an event that the other region had to supply.",
     PartialProof: "A proof lacked the step of an unreachable region.",
 }
 

@@ -176,6 +176,10 @@ impl World {
         let either = self.random.choose_item(&[source, source, transfer.credit_account.region()]);
         Some(match self.random.draw_index(10) {
             0..4 => (either, Operation::ReadTransfer(key)),
+            // Only these proofs can need the other region.
+            6 if let Some(held) = self.checker.find_undelivered_outcome(source) => {
+                (source, Operation::Prove(held.get_key()))
+            }
             4..7 => (either, Operation::Prove(key)),
             variant => {
                 transfer.amount = create_amount(transfer.amount.get() + u64::from(variant == 9));

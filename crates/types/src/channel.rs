@@ -63,6 +63,18 @@ pub struct OutcomeParcel {
 }
 
 impl OutcomeParcel {
+    /// Returns the sequence number after that of the last hold.
+    pub fn get_end(&self) -> u64 {
+        self.first_sequence.saturating_add(self.count.into())
+    }
+
+    /// Returns the reason why the hold `sequence` was refused, if the parcel lists one.
+    pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
+        let offset = sequence.checked_sub(self.first_sequence)?;
+        let refusal = self.refusals.iter().find(|refusal| u64::from(refusal.offset) == offset);
+        refusal.map(|refusal| refusal.reason)
+    }
+
     /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
     pub fn is_valid(&self) -> bool {
         (1..=MAX_PARCEL_SIZE).contains(&(self.count as usize))

@@ -82,6 +82,11 @@ impl Cut {
         self.0.get(region.index())?.as_ref().map(|certified| &certified.head)
     }
 
+    /// Returns the side that the head of `region` has of its channels with `peer`.
+    pub fn get_channel(&self, region: RegionId, peer: RegionId) -> Option<&ChannelSummary> {
+        self.get_head(region)?.channels.get(peer.index())
+    }
+
     /// Returns the height of `region`, which is 0 without a head.
     pub fn get_height(&self, region: RegionId) -> u64 {
         self.get_head(region).map_or(0, Head::height)

@@ -93,7 +93,7 @@ pub struct PublishedCheckpoint {
 /// A proof with the root that it verifies against.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PublishedProof {
-    /// The proof. Its first step is the transfer's request.
+    /// The proof. Its first step is the transfer's request or the decision on it.
     pub proof: TransferProof,
     /// The root of the global tree at the proof's checkpoint.
     pub root: Hash,

@@ -4,9 +4,16 @@ from collections import defaultdict
 from functools import reduce
 from itertools import pairwise
 
-from promise_checker.evidence import TrustRoot, verify_proof
+from promise_checker.evidence import TrustRoot, list_steps, verify_proof
 from promise_checker.formats import STATUS_CHANGES, ChainedEvent, Header, Position, Request
-from promise_checker.history import History, Key, get_key, get_position, get_query, parse_transfer
+from promise_checker.history import (
+    History,
+    find_key,
+    get_key,
+    get_position,
+    get_query,
+    parse_transfer,
+)
 from promise_checker.merkle import hash_children
 from promise_checker.model import Model
 from promise_checker.record import Exchange, Json
@@ -64,14 +71,10 @@ def check_inclusion_proofs(history: History, _: Model, findings: Findings) -> No
     for exchange, key, proof in history.proofs:
         document, number = exchange.reply, proof.checkpoint.number
         root = checkpoints[number]["root"] if number in checkpoints else document["root"]
-        with findings.expect_valid(f"{len(proof.steps)}-step proof", exchange):
+        steps = list_steps(proof)
+        with findings.expect_valid(f"{len(steps)}-step proof", exchange):
             verify_proof(proof, bytes.fromhex(root), document["unavailable_regions"])
         transfer = proof.steps[0].chained.event.request
-        steps = [
-            {"kind": event.kind.replace("applied", "settlement"), "region": header.region}
-            | {"height": position.height, "index": position.event_index}
-            for (header, position, event, _hash), _event_path, _header_path in proof.steps
-        ]
         requested = int(get_query(exchange).get("checkpoint", document["checkpoint"]))
         actual = [key, parse_transfer(document["transfer"]), document["steps"], document["root"]]
         actual += [document["checkpoint"], requested]
@@ -85,7 +88,7 @@ def check_proof_coverage(history: History, _: Model, findings: Findings) -> None
     heights = {key: chained.header.height for key, chained in history.first_events.items()}
     for exchange in history.record.exchanges:
         if exchange.is_final and "/proof" in exchange.path and exchange.status in (200, 404):
-            key = Key(exchange.region, exchange.credential, exchange.path.split("/")[3])
+            key = find_key(history, exchange, exchange.path.split("/")[3])
             checkpoint = checkpoints[int(get_query(exchange).get("checkpoint", max(checkpoints)))]
             is_covered = heights[key] <= get_heights(history, checkpoint)[key.region]
             findings.expect_equal("request", exchange.status, 200 if is_covered else 404, exchange)
@@ -107,7 +110,7 @@ def check_checkpoint_log(history: History, _: Model, findings: Findings) -> None
         is_growing = all(before[region] <= after[region] for region in history.regions)
         findings.expect_true("heights", is_growing, earlier, before, later, after)
     proofs = {proof.checkpoint.number: proof for _exchange, _key, proof in history.proofs}
-    for number, (checkpoint, path, _steps) in proofs.items():
+    for number, (checkpoint, path, _steps, _outcome) in proofs.items():
         findings.expect_equal("ledger id", checkpoint.ledger_id, trust_root.ledger_id, number)
         for region, head in checkpoint.heads.items():
             if known := documents.get(head.checkpoints.size):

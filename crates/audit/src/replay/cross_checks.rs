@@ -4,15 +4,19 @@
 //! differs between two of them is the fault of the one that received it.
 
 use std::io;
+use std::sync::Arc;
 
 use serde::Serialize;
-use zledger_types::{CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead};
+use zledger_types::{
+    AuditTree, CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead,
+};
 
+use super::forks::prove_fork;
 use super::region::RegionReplay;
 use crate::checkpoints::CheckpointChain;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
-use crate::{Evidence, Failure, Finding, FindingKind};
+use crate::{Evidence, Failure, Finding, FindingKind, Witness};
 
 /// The transfers from one region to another: `sent = released + refunded + open`.
 #[derive(Clone, Debug, Serialize)]
@@ -75,9 +79,9 @@ impl CrossChecks<'_> {
                 return Ok(chain.tree.head());
             };
             if let Some((other, ..)) = copies.iter().find(|it| it.2 != *checkpoint) {
-                let (number, other) = (checkpoint.number, get_region_name(self.genesis, *other));
-                let detail = format!("its checkpoint {number} differs from that of {other}");
-                return Err(self.accuse(*source, FindingKind::Fork, detail));
+                return Err(self
+                    .report_checkpoint_fork(checkpoint.number, *source, *other)?
+                    .into());
             }
             let new_heads = chain.append(self.genesis, *source, checkpoint.clone());
             for certified in new_heads.map_err(Failure::Finding)? {
@@ -145,7 +149,7 @@ impl CrossChecks<'_> {
         &self,
         recorder: RegionId,
         recorded_at: u64,
-        certified: &CertifiedHead,
+        certified: &Arc<CertifiedHead>,
     ) -> Result<(), Failure> {
         let (origin, height) = (certified.head.region, certified.head.height());
         let has_head = match self.regions.get(origin.index()) {
@@ -170,7 +174,25 @@ impl CrossChecks<'_> {
         let detail = format!(
             "block {recorded_at} of {recorder} has its certified head at height {height}, but {cause}"
         );
-        Err(self.accuse(origin, kind, detail))
+        // A rollback has no evidence, because the export's statement is not bound to the head.
+        let (replay, witness) = (&self.regions[origin.index()], Witness::Head(certified.clone()));
+        let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, witness)?;
+        Err(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }.into())
+    }
+
+    fn report_checkpoint_fork(
+        &self,
+        number: u64,
+        region: RegionId,
+        other: RegionId,
+    ) -> io::Result<Finding> {
+        let mut replays = [region, other].map(|region| &self.regions[region.index()]);
+        replays.sort_by_key(|replay| replay.statement.statement.checkpoints.size);
+        let witness = Witness::Statement(replays[0].statement);
+        let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, witness)?;
+        let other = get_region_name(self.genesis, other);
+        let detail = format!("its checkpoint {number} differs from that of {other}");
+        Ok(Finding { evidence, ..Finding::new(self.genesis, region, FindingKind::Fork, detail) })
     }
 
     fn accuse(

@@ -12,7 +12,7 @@ use super::accounts::Accounts;
 use super::channel::Channel;
 use super::global_log::GlobalLog;
 use super::keys::KeyRuns;
-use super::spill::Spill;
+use super::spill::{BlockHashes, Spill};
 use super::{Fault, require_rule};
 
 /// The state of one region. Only `accounts` is large.
@@ -76,8 +76,8 @@ impl Machine {
             })?;
         }
         self.event_count += block.events.len() as u64;
-        let digest = if block.header.is_sealed { self.seal_block(spill)? } else { Hash::default() };
-        Ok(spill.heads.append(&digest.0)?)
+        let head = if block.header.is_sealed { self.seal_block(spill)? } else { Hash::default() };
+        Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
     }
 
     pub fn close_parcels(&mut self, spill: &mut Spill) -> std::io::Result<()> {

@@ -7,6 +7,7 @@
 mod accounts;
 mod channel;
 mod cross_checks;
+mod forks;
 mod global_log;
 mod keys;
 mod machine;
@@ -118,14 +119,15 @@ pub fn replay_export(
     let report_bytes = |count| {
         report_progress(replayed_bytes.fetch_add(count, Ordering::Relaxed) + count, total_bytes)
     };
-    let replay_region = |SignedStatement { statement, .. }| {
-        let (region, export) = (statement.region, &manifest.regions[statement.region.index()]);
+    let replay_region = |signed: SignedStatement| {
+        let region = signed.statement.region;
+        let export = &manifest.regions[region.index()];
         let file = RecordFile::open_for_read(
             &get_blocks_path(directory, genesis, region),
             export.byte_count,
         )?;
         let mut replay =
-            RegionReplay::open(genesis, export, statement, work_directory.join(&export.region))?;
+            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);

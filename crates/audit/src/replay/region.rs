@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, Statement};
+use zledger_types::{AccountId, Genesis, SignedStatement, Statement};
 
 use super::accounts::Account;
 use super::machine::Machine;
@@ -41,7 +41,7 @@ impl Format for RegionState {
 pub struct RegionReplay {
     pub state: RegionState,
     pub spill: Spill,
-    statement: Statement,
+    pub statement: SignedStatement,
     directory: PathBuf,
 }
 
@@ -50,7 +50,7 @@ impl RegionReplay {
     pub fn open(
         genesis: &Genesis,
         export: &RegionExport,
-        statement: Statement,
+        statement: SignedStatement,
         directory: PathBuf,
     ) -> io::Result<Self> {
         fs::create_dir_all(&directory).map_err(|error| add_path(&directory, error))?;
@@ -62,7 +62,7 @@ impl RegionReplay {
                 _ = fs::remove_file(&path);
                 RegionState {
                     export: export.clone(),
-                    machine: Machine::new(genesis, statement.region),
+                    machine: Machine::new(genesis, statement.statement.region),
                     account_count: 0,
                     offset: 0,
                     is_complete: false,
@@ -107,7 +107,7 @@ impl RegionReplay {
 
     fn check_end(&mut self) -> Result<(), Fault> {
         let (machine, Statement { blocks, checkpoints, .. }) =
-            (&mut self.state.machine, self.statement);
+            (&mut self.state.machine, self.statement.statement);
         if machine.headers.head() != blocks {
             return Err(Fault::Hash(format!(
                 "the {} exported blocks are not the {} that the region signed",

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
@@ -10,7 +11,7 @@ use crate::record_file::{PREFIX_BYTES, RecordFile};
 
 /// The comment on each file gives the type of its records.
 pub struct Spill {
-    /// `Hash`, one per block: that of the recomputed head, or zero if the block is not sealed.
+    /// [`BlockHashes`], one per block.
     pub heads: RecordFile,
     /// `(u64, CertifiedHead)`: another region's head, with the height that recorded it.
     pub recorded_heads: RecordFile,
@@ -21,6 +22,16 @@ pub struct Spill {
     /// One per region. The region's own stays empty.
     pub channels: Vec<ChannelSpill>,
 }
+
+/// What replay computed for one block.
+#[derive(Serialize, Deserialize)]
+pub struct BlockHashes {
+    pub header: Hash,
+    /// Zero if the block is not sealed.
+    pub head: Hash,
+}
+
+const BLOCK_RECORD_BYTES: u64 = PREFIX_BYTES + size_of::<BlockHashes>() as u64;
 
 /// All three are in order of sequence number.
 pub struct ChannelSpill {
@@ -70,12 +81,14 @@ impl Spill {
 
     /// Returns whether replay computed `head` at its height, or `None` if that was not exported.
     pub fn has_head(&self, head: &zledger_types::Head) -> io::Result<Option<bool>> {
-        const RECORD_BYTES: u64 = PREFIX_BYTES + size_of::<Hash>() as u64;
         let Some(index) = head.height().checked_sub(1) else { return Ok(Some(false)) };
-        if index >= self.heads.length() / RECORD_BYTES {
+        if index >= self.heads.length() / BLOCK_RECORD_BYTES {
             return Ok(None);
         }
-        let digest: Hash = self.heads.read_value(&mut (index * RECORD_BYTES))?;
-        Ok(Some(digest == head.compute_hash()))
+        Ok(Some(self.read_block_hashes(index)?.head == head.compute_hash()))
+    }
+
+    pub fn read_block_hashes(&self, index: u64) -> io::Result<BlockHashes> {
+        self.heads.read_value(&mut (index * BLOCK_RECORD_BYTES))
     }
 }

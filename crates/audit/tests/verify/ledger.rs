@@ -162,7 +162,7 @@ impl Ledger {
         let Ok(checkpoint_path) = prove_inclusion(&tree, 5, 6);
         let steps = locations.iter().map(|&location| self.prove_event(location)).collect();
         let checkpoint = checkpoints.pop().unwrap();
-        (TransferProof { checkpoint, checkpoint_path, steps }, tree.head().root)
+        (TransferProof { checkpoint, checkpoint_path, steps, outcome: None }, tree.head().root)
     }
 
     fn prove_event(&self, (region, height, index): Location) -> EventProof {

@@ -154,9 +154,10 @@ fn checkpoint_number_changed_in_both_forms_fails() {
 
 #[test]
 fn illegal_sequences_of_included_events_fail() {
-    let sequences: [(&[Location], usize); 13] = [
+    let sequences: [(&[Location], usize); _] = [
         (&[], 0),
-        (&[CREDIT_3], 0),
+        (&[CREDIT_3, RELEASE_3], 0),
+        (&[CREDIT_3_AT_SOURCE], 0),
         (&[SETTLEMENT_1, CREDIT_3], 1),
         (&[HOLD_3, CREDIT_5], 1),
         (&[HOLD_3, CREDIT_3_AT_SOURCE], 1),

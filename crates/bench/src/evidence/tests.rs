@@ -95,7 +95,12 @@ fn build_proof_sample(layout: &AccountLayout) -> ProofSample {
         root: "00".repeat(32),
         transfer: build_request(layout, &transfer),
         steps: steps
-            .map(|kind| api::ProofStep { kind, region: "sg".into(), height: 7, index: 0 })
+            .map(|kind| api::ProofStep {
+                kind,
+                region: "sg".into(),
+                height: Some(7),
+                index: Some(0),
+            })
             .into(),
         unavailable_regions: Vec::new(),
         proof: String::new(),

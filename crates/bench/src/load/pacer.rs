@@ -149,15 +149,17 @@ impl Pacer {
                 });
             }
             RequestKind::StatusRead => {
-                if let Some((transfer, _)) = shard.draw_recent_transfer(workload) {
+                if let Some(transfer) = shard.draw_recent_transfer(workload) {
                     tokio::spawn(async move { shard.session.read_status(transfer).await });
                 }
             }
             RequestKind::ProofRead => {
-                if let Some((transfer, outcome)) = shard.draw_recent_transfer(workload) {
-                    tokio::spawn(
-                        async move { shard.session.sample_proof(transfer, outcome).await },
-                    );
+                let session = shard.session.clone();
+                let candidates = &session.context.proof_candidates[session.region];
+                if let Some((transfer, outcome)) = candidates.draw_transfer(workload) {
+                    tokio::spawn(async move {
+                        shard.session.measure_proof(transfer, outcome, scheduled_at).await;
+                    });
                 }
             }
         }

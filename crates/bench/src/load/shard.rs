@@ -12,12 +12,12 @@ use tokio::sync::{oneshot, watch};
 use super::finality::FinalityProbe;
 use super::pacer::Pacer;
 use crate::context::{Context, Traffic};
-use crate::history::{Outcome, Timestamp, Transfer};
+use crate::history::{Timestamp, Transfer};
 use crate::scenario::Load;
 use crate::session::{Recording, Session, TimedSample};
 use crate::workload::Workload;
 
-/// Status and proof reads choose among this many recently acknowledged transfers.
+/// Status reads choose among this many recently acknowledged transfers.
 const RECENT_TRANSFER_COUNT: usize = 16_384;
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -26,7 +26,7 @@ pub struct Shard {
     pub session: Arc<Session>,
     /// Closed when the load stops.
     pub loads: watch::Receiver<Load>,
-    recent_transfers: Mutex<VecDeque<(Transfer, Outcome)>>,
+    recent_transfers: Mutex<VecDeque<Transfer>>,
     /// Only a region's first shard has one.
     finality_probe: Option<FinalityProbe>,
 }
@@ -79,11 +79,11 @@ impl Shard {
         }
         let mut recent = self.recent_transfers.lock();
         recent.truncate(RECENT_TRANSFER_COUNT - 1);
-        recent.push_front((batch[0], outcomes[0]));
+        recent.push_front(batch[0]);
     }
 
     /// Returns a recently acknowledged transfer, if there is one.
-    pub fn draw_recent_transfer(&self, workload: &mut Workload) -> Option<(Transfer, Outcome)> {
+    pub fn draw_recent_transfer(&self, workload: &mut Workload) -> Option<Transfer> {
         let recent = self.recent_transfers.lock();
         (!recent.is_empty()).then(|| recent[workload.draw_index(recent.len())])
     }

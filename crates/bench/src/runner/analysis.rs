@@ -175,7 +175,7 @@ fn count_checked(regions: &[RegionHistory], evidence: &[Evidence]) -> Checked {
         remote_read_count: sum(|region| region.remote_reads.iter().count()),
         checkpoint_count: regions.iter().map(|region| region.checkpoints.len()).max().unwrap_or(0),
         receipt_count: evidence.iter().map(Evidence::count_receipts).sum(),
-        proof_count: evidence.iter().map(|evidence| evidence.proofs.len()).sum(),
+        proof_count: evidence.iter().map(Evidence::count_proofs).sum(),
         ..Checked::default()
     }
 }

@@ -49,7 +49,7 @@ pub struct Load {
     pub remote_reads_per_second: f64,
     /// Arrival rate of status reads of earlier transfers.
     pub status_reads_per_second: f64,
-    /// Arrival rate of proof requests for earlier transfers.
+    /// Arrival rate of proof requests for transfers of the whole run.
     pub proof_reads_per_second: f64,
 }
 

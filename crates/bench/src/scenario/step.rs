@@ -183,6 +183,8 @@ pub struct StepExpectations {
     pub max_p99_ms: Option<f64>,
     /// Limit on the p99 of the time until a cross-region transfer is final at its source.
     pub max_cross_region_p99_ms: Option<f64>,
+    /// Limit on the p99 latency of proofs. The step must fetch at least one in each region.
+    pub max_proof_p99_ms: Option<f64>,
     /// Limit on the duration of the step.
     pub max_seconds: Option<f64>,
     /// Limit on the longest interval without an acknowledgement.

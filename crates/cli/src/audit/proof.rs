@@ -56,8 +56,7 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     let reason = proven.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
     write_row("status", format!("{}{reason}", proven.status))?;
     for step in &proven.steps {
-        let position = format!("{} at height {}, index {}", step.region, step.height, step.index);
-        write_row(&step.kind.to_string(), position)?;
+        write_row(&step.kind.to_string(), step.format_location())?;
     }
     for region in &proven.unavailable_regions {
         write_row("omitted", format!("the decision in {region}, which was unreachable"))?;

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Where to keep temporary files, from which an interrupted replay resumes [default: DIR]
     #[arg(long, value_name = "DIR")]
     work_directory: Option<PathBuf>,
+    /// Where to write the evidence of a finding [default: evidence.json in the work directory]
+    #[arg(long, value_name = "FILE")]
+    evidence: Option<PathBuf>,
     /// The number of threads that decode and hash, for each region
     #[arg(long, default_value = "2", value_name = "COUNT")]
     hash_threads: NonZeroUsize,
@@ -53,7 +56,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
     });
     bar.finish_and_clear();
     let (report, seconds) = (result?, start_time.elapsed().as_secs_f64());
-    save_evidence(&report.findings, &options.work_directory.join("evidence.json"));
+    let default_path = options.work_directory.join("evidence.json");
+    save_evidence(&report.findings, arguments.evidence.as_ref().unwrap_or(&default_path));
     if arguments.json {
         let mut document = json!(report);
         document["seconds"] = seconds.into();

@@ -20,6 +20,21 @@ fn export_and_replay(chains: Vec<Chain>) -> Run {
     servers.run_audit(REPLAY)
 }
 
+/// Requires a fork of `fra`, and evidence of it that verifies without the export.
+#[track_caller]
+fn expect_proven_fork(chains: Vec<Chain>, text: &str) {
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_success();
+    servers.run_audit(&format!("{REPLAY} --evidence evidence")).expect_findings(
+        &["fra"],
+        "fork",
+        text,
+    );
+    std::fs::remove_dir_all(servers.get_path("export")).unwrap();
+    let run = servers.verify_evidence("evidence");
+    assert!(run.status == 3 && run.stdout.contains(r#"region":"fra""#), "{run:?}");
+}
+
 fn count_events(chains: &[Chain]) -> usize {
     chains.iter().flat_map(|chain| &chain.blocks).map(|block| block.events.len()).sum()
 }
@@ -87,7 +102,7 @@ fn rewrite_with_rehashing_is_detected() {
     for rewrite in REWRITES {
         let mut chains = rewrite_events(rewrite);
         chains[1].rehash_blocks();
-        export_and_replay(chains).expect_findings(&["fra"], "fork", "certified head at height");
+        expect_proven_fork(chains, "certified head at height");
     }
 }
 
@@ -127,8 +142,22 @@ fn rewrite_that_is_executed_and_signed_again_is_detected() {
             checkpoints: rewritten[1].checkpoints[..7].to_vec(),
             ..rewritten[1].clone()
         };
-        export_and_replay(chains).expect_findings(&["fra"], "fork", "certified head at height 29");
+        expect_proven_fork(chains, "certified head at height 29");
     }
+}
+
+#[test]
+fn other_global_log_is_detected() {
+    let chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        for command in &mut block.commands {
+            if let (FRA, 8, Command::Control(Control::WriteGlobalLog { entries, .. })) =
+                (region, round, command)
+            {
+                entries[0].proposal.as_mut().unwrap().time_ms += 1;
+            }
+        }
+    });
+    expect_proven_fork(chains, "its checkpoint 8 differs");
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl Backend for ChainBackend {
         let (event, header_path) = (events.remove(0), served.cut_proof(header_path));
         let steps =
             vec![EventProof { event, index: position.index, event_path, header, header_path }];
-        let proof = TransferProof { checkpoint, checkpoint_path, steps };
+        let proof = TransferProof { checkpoint, checkpoint_path, steps, outcome: None };
         Ok(PublishedProof { proof, root, unavailable_regions: Vec::new() })
     }
 

@@ -18,6 +18,7 @@ mod idempotency;
 mod imports;
 mod init_command;
 mod overload;
+mod proofs;
 mod reconciliation;
 mod replica_faults;
 mod storage_faults;

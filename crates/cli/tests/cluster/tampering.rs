@@ -6,7 +6,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::process::Command;
 use zledger_client::Method;
-use zledger_client::api::{Checkpoint, Outcome, OutcomeStatus, Status, TransferRequest, Uuid};
+use zledger_client::api::{
+    Checkpoint, LinkMode, Outcome, OutcomeStatus, Status, TransferRequest, Uuid,
+};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
@@ -26,7 +28,8 @@ const WATCH_UNPINNED: &str =
     "audit watch --cluster CLUSTER --state unpinned.json --evidence evidence.json --once --json";
 
 const EXPORT: &str = "audit export --cluster CLUSTER --output export --json";
-const REPLAY: &str = "audit replay export --trust-root trust-root.json --json";
+const REPLAY: &str =
+    "audit replay export --trust-root trust-root.json --evidence evidence.json --json";
 
 /// A cluster, and the working directory of a bank and an auditor.
 struct Fixture {
@@ -118,7 +121,11 @@ impl Fixture {
         self.assert_finding(EXPORT, kinds).await;
         fs::remove_dir_all(self.directory.path().join("export")).unwrap();
         self.assert_success(EXPORT).await;
-        self.assert_finding(REPLAY, &["fork", "rollback", "invalid_head"]).await;
+        // Replay alone has no evidence of a rollback.
+        match kinds.contains(&"rollback") {
+            true => self.assert_finding(REPLAY, &["fork", "rollback", "invalid_head"]).await,
+            false => self.assert_evidence(REPLAY, kinds).await,
+        }
     }
 
     /// Cuts the link between `sg` and `va`, and returns a transfer that is held behind it.
@@ -186,7 +193,17 @@ impl Fixture {
             counters
         };
         let counters = list_counters().await;
+        // After a long cut, even an open channel waits for a hold-down. This transfer has the same
+        // wait, so `held` has had its chance once this one has settled.
+        cluster.controller.cut(Some(HONEST_REGIONS), false).await.unwrap();
+        wait_until("the link between the honest regions is autonomous", async || {
+            cluster.get_link("va", "fra").await.mode == LinkMode::Autonomous
+        })
+        .await;
+        let control = build_transfer("va:1:1", "fra:1:1", 1);
+        cluster.send_transfer(&control).await;
         cluster.controller.heal(None, false).await.unwrap();
+        assert_eq!(cluster.wait_until_final(&control).await, (OutcomeStatus::Settled, None));
         let client = cluster.get_client("bank-1").with_retries(false);
         let stopped =
             [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];

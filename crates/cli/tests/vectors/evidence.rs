@@ -140,7 +140,8 @@ pub fn list_notes(history: &History) -> Vec<Value> {
     [valid].into_iter().chain(invalid).collect()
 }
 
-/// Returns the reply of `GET /v1/transfers/{id}/proof`, in which `kinds` name the steps.
+/// Returns the reply of `GET /v1/transfers/{id}/proof`, in which `kinds` name the steps. A step
+/// without an event is written as `KIND@REGION`.
 fn render_proof(history: &History, proof: &TransferProof, kinds: &str) -> Value {
     let genesis = &history.genesis;
     let transfer = proof.steps[0].event.get_transfer().unwrap();
@@ -155,9 +156,14 @@ fn render_proof(history: &History, proof: &TransferProof, kinds: &str) -> Value 
         content["reference"] = json!(reference);
         content["deadline"] = json!(jiff::Timestamp::from_millisecond(deadline_ms as i64).unwrap());
     }
-    let steps = kinds.split(' ').zip(&proof.steps).map(|(kind, step)| {
-        let region = &genesis.regions()[step.header.region.index()].name;
-        json!({"kind": kind, "region": region, "height": step.header.height, "index": step.index})
+    let mut events = proof.steps.iter();
+    let steps = kinds.split(' ').map(|kind| match kind.split_once('@') {
+        Some((kind, region)) => json!({"kind": kind, "region": region}),
+        None => {
+            let EventProof { header, index, .. } = events.next().unwrap();
+            let region = &genesis.regions()[header.region.index()].name;
+            json!({"kind": kind, "region": region, "height": header.height, "index": index})
+        }
     });
     json!({
         "version": 1,
@@ -193,7 +199,13 @@ pub fn list_proofs(history: &History) -> Vec<Value> {
         ),
         ("omitted decision", 3, &[CREDITED_HOLD, RELEASE], "hold release", None),
         ("omitted release", 3, &[CREDITED_HOLD, CREDIT], "hold credit", None),
-        ("no request", 2, &[CREDIT], "credit", None),
+        ("decision without its hold", 2, &[CREDIT], "credit", None),
+        ("credit at the destination", 2, &[CREDIT], "hold@sg credit", Some("held")),
+        ("release at the destination", 3, &[CREDIT], "hold@sg credit release@sg", Some("settled")),
+        ("refund at the destination", 3, &[REFUSAL], "hold@sg refusal refund@sg", Some("refunded")),
+        ("release beyond the counter", 2, &[CREDIT], "hold@sg credit release@sg", None),
+        ("omitted counted release", 3, &[CREDIT], "hold@sg credit", None),
+        ("event after a first decision", 3, &[CREDIT, RELEASE], "hold@sg credit release", None),
         ("another transfer's credit", 2, &[REFUSED_HOLD, CREDIT], "hold credit", None),
         (
             "release after a refusal",
@@ -206,6 +218,47 @@ pub fn list_proofs(history: &History) -> Vec<Value> {
     ];
     let mut vectors = Vec::from(sequences.map(|(name, number, locations, kinds, status)| {
         describe(name, &history.create_proof(number, locations), kinds, status)
+    }));
+
+    let (released, refunded) = (&[CREDITED_HOLD, RELEASE], &[REFUSED_HOLD, REFUND]);
+    let outcomes: [(_, _, &[Location], _, _); _] = [
+        ("credit in a parcel", (2, 2), &[CREDITED_HOLD], "hold credit@fra", Some("held")),
+        ("release after a parcel", (3, 3), released, "hold credit@fra release", Some("settled")),
+        ("refund after a parcel", (3, 3), refunded, "hold refusal@fra refund", Some("refunded")),
+        ("earlier checkpoint", (3, 2), released, "hold credit@fra release", Some("settled")),
+        (
+            "earlier checkpoint without the parcel",
+            (3, 1),
+            released,
+            "hold credit@fra release",
+            None,
+        ),
+        ("parcel beyond the checkpoint", (1, 1), &[CREDITED_HOLD], "hold credit@fra", None),
+        ("refusal read as a credit", (2, 2), &[REFUSED_HOLD], "hold credit@fra", None),
+        (
+            "release of a refused hold",
+            (3, 3),
+            &[REFUSED_HOLD, RELEASE],
+            "hold refusal@fra release",
+            None,
+        ),
+        ("parcel with a local transfer", (3, 3), &[SETTLEMENT], "settlement", None),
+        ("parcel and decision", (3, 3), RELEASED, "hold credit@fra credit release", None),
+        ("parcel with a first decision", (2, 2), &[CREDIT], "hold@sg credit", None),
+    ];
+    vectors.extend(outcomes.map(|(name, numbers, locations, kinds, status)| {
+        describe(name, &history.create_outcome_proof(numbers, locations), kinds, status)
+    }));
+    let edits: [Edit<OutcomeProof>; _] = [
+        ("changed parcel", &|it| it.parcel.refusals.clear()),
+        ("changed parcel index", &|it| it.index = 1),
+        ("changed earlier checkpoint", &|it| it.earlier.as_mut().unwrap().checkpoint.time_ms += 1),
+        ("shortened earlier path", &|it| _ = it.earlier.as_mut().unwrap().path.pop()),
+    ];
+    vectors.extend(edits.map(|(name, edit)| {
+        let mut proof = history.create_outcome_proof((3, 2), released);
+        edit(proof.outcome.as_mut().unwrap());
+        describe(name, &proof, "hold credit@fra release", None)
     }));
 
     let without_decision = history.create_proof(3, &[CREDITED_HOLD, RELEASE]);

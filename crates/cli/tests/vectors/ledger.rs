@@ -237,7 +237,25 @@ impl History {
         let steps = locations.iter().map(prove_event).collect();
         let Ok(checkpoint_path) =
             prove_inclusion(&build_tree(&self.checkpoints), number - 1, number);
-        TransferProof { checkpoint, checkpoint_path, steps }
+        TransferProof { checkpoint, checkpoint_path, steps, outcome: None }
+    }
+
+    /// Adds the only outcome parcel, under the head in checkpoint `head_number`, to a proof.
+    pub fn create_outcome_proof(
+        &self,
+        (number, head_number): (u64, u64),
+        locations: &[Location],
+    ) -> TransferProof {
+        let parcel = OutcomeParcel::decode(self.get_parcel(FRA, Stream::Outcomes)).unwrap();
+        let earlier = (head_number < number).then(|| {
+            let Ok(path) = prove_inclusion(&build_tree(&self.checkpoints), head_number - 1, number);
+            EarlierCheckpoint {
+                checkpoint: self.checkpoints[head_number as usize - 1].clone(),
+                path,
+            }
+        });
+        let outcome = Some(OutcomeProof { parcel, index: 0, path: Vec::new(), earlier });
+        TransferProof { outcome, ..self.create_proof(number, locations) }
     }
 }
 

@@ -201,7 +201,8 @@ impl Model {
         let (time_ms, events) = (block.time_ms, TreeHead::default());
         let header =
             BlockHeader { region: HOME, height, previous, time_ms, is_sealed: false, events };
-        let block = ExecutedBlock::new(block, BlockRecord { header, results }, None);
+        let block =
+            ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
         self.history.append(block, previous, &[], 0).unwrap();
         self.event_count = 0;
     }

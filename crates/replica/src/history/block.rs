@@ -15,6 +15,7 @@ use zledger_types::{
     Block, BlockHeader, Command, Event, Hash, QuarantineKind, Receipt, ReplicaSignature, Signer,
 };
 
+use super::event_path;
 use crate::health::create_quarantine_error;
 
 /// What is stored about a block besides its log entry.
@@ -22,6 +23,16 @@ use crate::health::create_quarantine_error;
 pub(crate) struct BlockRecord {
     pub header: BlockHeader,
     pub results: BlockResults,
+    /// See [`event_path`].
+    pub subtree_roots: Vec<Hash>,
+}
+
+impl BlockRecord {
+    /// `tree` is that of `header.events`.
+    pub fn new(header: BlockHeader, results: BlockResults, tree: &MemoryTree) -> Self {
+        let subtree_roots = event_path::list_subtree_roots(tree, header.events.size);
+        Self { header, results, subtree_roots }
+    }
 }
 
 impl Format for BlockRecord {
@@ -116,9 +127,19 @@ impl ExecutedBlock {
             let tree = self.record.results.build_tree(&self.block);
             (tree.head() == self.record.header.events).then_some(tree)
         };
-        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| {
-            report_rewritten_block(self.height(), "its events do not match its header")
-        })
+        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.report_mismatch())
+    }
+
+    /// Returns the audit path of one event. It hashes only a small part of a stored block.
+    pub fn prove_event(&self, index: u32) -> io::Result<Vec<Hash>> {
+        if self.tree.get().is_some() {
+            return self.prove_events(index..index + 1);
+        }
+        event_path::build_event_path(self, index.into()).ok_or_else(|| self.report_mismatch())
+    }
+
+    fn report_mismatch(&self) -> io::Error {
+        report_rewritten_block(self.height(), "its events do not match its header")
     }
 
     pub fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {

@@ -51,6 +51,8 @@ pub(crate) struct PeerFiles {
     pub holds: HashedFile,
     pub outcomes: HashedFile,
     pub resolutions: Resolutions,
+    /// The prefix of the peer's outcome stream for this region that was applied.
+    pub received_outcomes: HashedFile,
 }
 
 /// The item counts that a snapshot stores, and to which a restart truncates the files.
@@ -58,8 +60,8 @@ pub(crate) struct PeerFiles {
 pub(crate) struct FileLengths {
     blocks: u64,
     checkpoints: u64,
-    /// Holds, outcomes and resolutions, by region.
-    peers: Vec<[u64; 3]>,
+    /// Holds, outcomes, resolutions and received outcomes, by region.
+    peers: Vec<[u64; 4]>,
     /// The nodes on each level of the activity index.
     activity: Vec<u64>,
 }
@@ -98,13 +100,14 @@ impl Files {
         lengths: &FileLengths,
     ) -> io::Result<Self> {
         let peers = (0..region_count).map(|index| {
-            let [holds, outcomes, resolutions] =
+            let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
             Ok(PeerFiles {
                 holds: HashedFile::open(disk, &format!("holds-{index}"), holds)?,
                 outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
                 resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
+                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
             })
         });
         let is_own_name = |name: &String| {
@@ -122,7 +125,10 @@ impl Files {
     }
 
     pub fn list_parcel_and_checkpoint_files(&self) -> impl Iterator<Item = &HashedFile> {
-        self.peers.iter().flat_map(|peer| [&peer.holds, &peer.outcomes]).chain([&self.checkpoints])
+        self.peers
+            .iter()
+            .flat_map(|peer| [&peer.holds, &peer.outcomes, &peer.received_outcomes])
+            .chain([&self.checkpoints])
     }
 
     /// Frees the space of the hold parcels before each region's index in `first_unresolved_parcels`.
@@ -141,7 +147,12 @@ impl Files {
 
     pub fn get_lengths(&self) -> FileLengths {
         let peers = self.peers.iter().map(|peer| {
-            [peer.holds.records.len(), peer.outcomes.records.len(), peer.resolutions.len()]
+            [
+                peer.holds.records.len(),
+                peer.outcomes.records.len(),
+                peer.resolutions.len(),
+                peer.received_outcomes.records.len(),
+            ]
         });
         FileLengths {
             blocks: self.blocks.records.len(),
@@ -156,6 +167,7 @@ impl Files {
             peer.holds.sync()?;
             peer.outcomes.sync()?;
             peer.resolutions.sync()?;
+            peer.received_outcomes.sync()?;
         }
         self.checkpoints.sync()?;
         self.blocks.sync()

@@ -4,7 +4,9 @@
 //! so a payload is stored once.
 
 mod block;
+mod event_path;
 mod files;
+mod outcomes;
 mod reader;
 mod resolutions;
 mod scan;
@@ -117,6 +119,7 @@ impl History {
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
         self.index_events(&block)?;
+        self.append_received_outcomes(&block)?;
         let (height, weight) = (block.height(), block.get_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));

@@ -153,24 +153,32 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Proves this region's events of the transfer `key` from `source`, as far as the header tree
-    /// of `height` covers them. The reader must cover `height`.
-    pub fn prove_steps(
+    /// Returns this region's first event of the transfer `key`, which is from `source` if present.
+    pub fn find_first_event(
         &mut self,
         side: Side,
-        source: RegionId,
+        source: Option<RegionId>,
         key: RequestKey,
-        height: u64,
-    ) -> io::Result<Vec<EventProof>> {
+    ) -> io::Result<Option<(Position, Event<'static>)>> {
         let mut first = None;
         self.find_events(side, &[key], |_, position, event| {
-            if event.get_transfer().is_some_and(|found| found.debit_account.region() == source) {
-                first = Some((position, event.into_owned()));
+            let found = event.get_transfer().map(|transfer| transfer.debit_account.region());
+            if found.is_some() && (source.is_none() || source == found) {
+                first.get_or_insert_with(|| (position, event.into_owned()));
             }
         })?;
-        let Some((position, event)) = first else { return Ok(Vec::new()) };
-        let resolution = self.find_resolution(&event)?.map(|resolution| resolution.position);
-        (std::iter::once(position).chain(resolution))
+        Ok(first)
+    }
+
+    /// Proves a transfer's first `event`, which is at `position`, and its release or refund, as far
+    /// as the header tree of `height` covers them. The reader must cover `height`.
+    pub fn prove_steps(
+        &mut self,
+        (position, event): &(Position, Event<'_>),
+        height: u64,
+    ) -> io::Result<Vec<EventProof>> {
+        let resolution = self.find_resolution(event)?.map(|resolution| resolution.position);
+        (std::iter::once(*position).chain(resolution))
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
             .collect()
@@ -181,7 +189,7 @@ impl<'a> HistoryReader<'a> {
         Ok(EventProof {
             event: block.get_event(index).into_owned(),
             index,
-            event_path: block.prove_events(index..index + 1)?,
+            event_path: block.prove_event(index)?,
             header: block.record.header,
             header_path: prove_inclusion(
                 &self.history.files.blocks.tree,

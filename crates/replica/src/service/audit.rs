@@ -15,7 +15,7 @@ use zledger_types::{
 use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
-use crate::history::{BlockRecord, ExecutedBlock};
+use crate::history::{BlockRecord, ExecutedBlock, History};
 
 const LEADER_TIMEOUT_US: u64 = 1_000_000;
 /// A page of blocks ends once it has this weight, which is about 1 MB and 10 ms of work.
@@ -91,28 +91,16 @@ impl<P: Ports> Service<P> {
         range: RangeInclusive<u64>,
     ) -> Result<Vec<u8>, ServiceError> {
         self.wait_for_size(tree, *range.end()).await?;
-        self.read_history(usize::MAX, |_| match tree {
-            AuditTree::Blocks => self.encode_blocks(range),
+        let history = &self.context.history;
+        let page = self.ports.run_at_low_priority(|| match tree {
+            AuditTree::Blocks => encode_blocks(history, range),
             AuditTree::Checkpoints => {
                 let numbers = range.take(MAX_PAGE_CHECKPOINT_COUNT);
-                let checkpoints =
-                    numbers.map(|number| self.context.history.read_checkpoint(number));
+                let checkpoints = numbers.map(|number| history.read_checkpoint(number));
                 Ok(CheckpointPage(checkpoints.collect::<io::Result<_>>()?).encode())
             }
-        })
-    }
-
-    fn encode_blocks(&self, heights: RangeInclusive<u64>) -> io::Result<Vec<u8>> {
-        let (mut blocks, mut weight) = (Vec::new(), 0);
-        for height in heights {
-            let block = self.context.history.read_block(height)?;
-            weight += block.get_weight();
-            blocks.push(block);
-            if weight >= MAX_PAGE_WEIGHT {
-                break;
-            }
-        }
-        Ok(BlockPage(blocks.iter().map(|block| export_block(block)).collect()).encode())
+        });
+        page.map_err(|error| self.report_storage_error(error))
     }
 
     fn get_tree_file(&self, tree: AuditTree) -> &TreeFile {
@@ -141,6 +129,19 @@ impl<P: Ports> Service<P> {
             _ => Ok(()),
         }
     }
+}
+
+fn encode_blocks(history: &History, heights: RangeInclusive<u64>) -> io::Result<Vec<u8>> {
+    let (mut blocks, mut weight) = (Vec::new(), 0);
+    for height in heights {
+        let block = history.read_block(height)?;
+        weight += block.get_weight();
+        blocks.push(block);
+        if weight >= MAX_PAGE_WEIGHT {
+            break;
+        }
+    }
+    Ok(BlockPage(blocks.iter().map(|block| export_block(block)).collect()).encode())
 }
 
 fn export_block(block: &ExecutedBlock) -> ExportedBlock<'_> {

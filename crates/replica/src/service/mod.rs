@@ -22,7 +22,7 @@ use zledger_types::{BankId, ServiceError};
 
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
-use crate::history::{ExecutedBlock, HistoryReader};
+use crate::history::{ExecutedBlock, History, HistoryReader};
 use crate::{CallInput, NodeInput, Ports};
 
 /// Work on up to this many items is too short to be worth leaving the caller's thread.
@@ -101,16 +101,27 @@ impl<P: Ports> Service<P> {
         bank: BankId,
         height: u64,
     ) -> Result<Arc<ExecutedBlock>, ServiceError> {
+        self.run_history_job(bank, move |history| {
+            let block = history.read_block(height)?;
+            block.get_tree()?;
+            Ok(block)
+        })
+        .await
+    }
+
+    /// Runs `work`, which may load a few old blocks, on the thread for that and in `bank`'s turn.
+    async fn run_history_job<T: Send + 'static>(
+        &self,
+        bank: BankId,
+        work: impl FnOnce(&History) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ServiceError> {
         let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
-        let load = move || {
-            let block = context.history.read_block(height);
-            _ = sender.send(block.and_then(|block| block.get_tree().map(drop).map(|()| block)));
-        };
-        self.ports.send(CallInput::Run(bank, Box::new(load)));
-        let block = receiver.await.map_err(|_| {
+        let job = move || _ = sender.send(work(&context.history));
+        self.ports.send(CallInput::Run(bank, Box::new(job)));
+        let result = receiver.await.map_err(|_| {
             ServiceError::Overloaded("too many reads of old blocks are waiting".to_owned())
         })?;
-        block.map_err(|error| self.report_storage_error(error))
+        result.map_err(|error| self.report_storage_error(error))
     }
 
     /// Answers `call` at `to`, which may be this replica or any replica of its region.
@@ -121,8 +132,7 @@ impl<P: Ports> Service<P> {
         timeout_us: u64,
     ) -> Result<CallResult, ServiceError> {
         let is_own_replica = to.replica.is_none_or(|replica| replica == self.context.replica());
-        let is_slow = matches!(call, Call::ProveSteps { .. });
-        if to.region == self.context.region() && is_own_replica && !is_slow {
+        if to.region == self.context.region() && is_own_replica {
             return call.answer(&self.context).map_err(|error| self.report_storage_error(error));
         }
         let (reply, receiver) = oneshot::channel();

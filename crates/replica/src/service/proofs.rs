@@ -1,15 +1,18 @@
 //! Checkpoints, and proofs of transfers against them.
 
+use std::io;
+
+use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::{
-    BankId, Checkpoint, Event, EventProof, Outcome, PublishedCheckpoint, PublishedProof, RegionId,
-    ServiceError, Transfer, TransferId, TransferProof, sign_checkpoint_note,
+    BankId, Checkpoint, Event, EventProof, Hash, Outcome, PublishedCheckpoint, PublishedProof,
+    RegionId, RequestKey, ServiceError, Transfer, TransferId, TransferProof, sign_checkpoint_note,
 };
 
 use super::Service;
 use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
-use crate::history::Side;
+use crate::history::{History, HistoryReader, Side};
 
 /// Allows for a relayed route and a retransmission.
 const REGION_TIMEOUT_US: u64 = 2_500_000;
@@ -20,19 +23,7 @@ impl<P: Ports> Service<P> {
         &self,
         number: Option<u64>,
     ) -> Result<PublishedCheckpoint, ServiceError> {
-        let history = &self.context.history;
-        let get_latest = || history.get_view().global.get_checkpoint_number();
-        if number.is_none_or(|number| number > get_latest()) {
-            self.wait_until_current().await?;
-        }
-        let latest = get_latest();
-        let number = number.unwrap_or(latest);
-        if !(1..=latest).contains(&number) {
-            return Err(ServiceError::NotFound(match latest {
-                0 => "the region has no checkpoint yet".to_owned(),
-                _ => format!("checkpoint {number} is outside the region's range, 1 to {latest}"),
-            }));
-        }
+        let (history, number) = (&self.context.history, self.resolve_checkpoint(number).await?);
         let tree = compute_tree_head(&history.files.checkpoints.tree, number)
             .map_err(|error| self.report_storage_error(error))?;
         Ok(PublishedCheckpoint {
@@ -45,55 +36,153 @@ impl<P: Ports> Service<P> {
     }
 
     /// Proves a transfer of the sender `bank` against the checkpoint `number`, by default the
-    /// latest. Each of the transfer's regions proves its own events.
+    /// latest. It asks the transfer's other region only for a step that has not arrived here.
     pub async fn prove_transfer(
         &self,
         bank: BankId,
         id: TransferId,
         number: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
-        let record = self.read_transfers(bank, vec![id]).await?.pop().flatten();
-        let not_found = || ServiceError::NotFound(format!("bank {bank} has no transfer {id}"));
-        let transfer = record.ok_or_else(not_found)?.transfer;
-        let PublishedCheckpoint { checkpoint, root, .. } = self.read_checkpoint(number).await?;
-        let number = checkpoint.number;
-
-        let steps = self.fetch_steps(Side::Source, &transfer, &checkpoint).await?;
-        let mut steps = steps.ok_or_else(|| {
-            ServiceError::Unavailable("the debit account's region is unreachable".to_owned())
-        })?;
-        let request = steps.first().ok_or_else(|| {
-            ServiceError::NotFound(format!("checkpoint {number} does not cover transfer {id}"))
-        })?;
+        let (number, local) = self.prove_from_history(RequestKey { bank, id }, number).await?;
+        let not_covered = || {
+            let cause = format!("checkpoint {number} covers no transfer {id} of bank {bank}");
+            ServiceError::NotFound(cause)
+        };
+        let LocalProof { mut proof, root, transfer, missing_side } =
+            local.ok_or_else(not_covered)?;
         let mut unavailable_regions = Vec::new();
-        if is_decision_covered(&request.event, &transfer, &checkpoint) {
-            match self.fetch_steps(Side::Destination, &transfer, &checkpoint).await? {
-                Some(decision) if decision.len() == 1 => _ = steps.splice(1..1, decision),
-                _ => unavailable_regions.push(get_region(Side::Destination, &transfer)),
+        if let Some(side) = missing_side {
+            match (side, self.fetch_steps(side, &transfer, &proof.checkpoint).await?) {
+                (Side::Source, steps) if steps.is_empty() => {
+                    let cause = "the debit account's region is unreachable";
+                    return Err(ServiceError::Unavailable(cause.to_owned()));
+                }
+                (Side::Source, steps) => proof.steps = steps,
+                (Side::Destination, steps) if steps.len() == 1 => {
+                    _ = proof.steps.splice(1..1, steps)
+                }
+                (Side::Destination, _) => unavailable_regions.push(get_region(side, &transfer)),
             }
         }
-        let tree = &self.context.history.files.checkpoints.tree;
-        let checkpoint_path = prove_inclusion(tree, number - 1, number)
-            .map_err(|error| self.report_storage_error(error))?;
-        let proof = TransferProof { checkpoint, checkpoint_path, steps };
         Ok(PublishedProof { proof, root, unavailable_regions })
     }
 
-    /// Returns `None` if the region on `side` does not answer.
+    /// Also returns the checkpoint's number. The latest rarely changes during a ReadIndex, so the
+    /// proof is made meanwhile, and made again if it did.
+    async fn prove_from_history(
+        &self,
+        key: RequestKey,
+        number: Option<u64>,
+    ) -> Result<(u64, Option<LocalProof>), ServiceError> {
+        let region = self.context.region();
+        let prove = |number| {
+            self.run_history_job(key.bank, move |it| prove_locally(it, region, key, number))
+        };
+        let known = self.context.history.get_view().global.get_checkpoint_number();
+        if number.is_some() || known == 0 {
+            let number = self.resolve_checkpoint(number).await?;
+            return Ok((number, prove(number).await?));
+        }
+        let (latest, proof) = try_join(self.resolve_checkpoint(None), prove(known)).await?;
+        Ok((latest, if latest == known { proof } else { prove(latest).await? }))
+    }
+
+    /// Returns `number`, by default the latest, once this replica has that checkpoint.
+    async fn resolve_checkpoint(&self, number: Option<u64>) -> Result<u64, ServiceError> {
+        let get_latest = || self.context.history.get_view().global.get_checkpoint_number();
+        if number.is_none_or(|number| number > get_latest()) {
+            self.wait_until_current().await?;
+        }
+        match (number, get_latest()) {
+            (_, 0) => Err(ServiceError::NotFound("the region has no checkpoint yet".to_owned())),
+            (None, latest) => Ok(latest),
+            (Some(number), latest) if (1..=latest).contains(&number) => Ok(number),
+            (Some(number), latest) => Err(ServiceError::NotFound(format!(
+                "checkpoint {number} is outside the region's range, 1 to {latest}"
+            ))),
+        }
+    }
+
+    /// Returns no step if the region on `side` does not answer.
     async fn fetch_steps(
         &self,
         side: Side,
         transfer: &Transfer,
         checkpoint: &Checkpoint,
-    ) -> Result<Option<Vec<EventProof>>, ServiceError> {
+    ) -> Result<Vec<EventProof>, ServiceError> {
         let (region, source) = (get_region(side, transfer), get_region(Side::Source, transfer));
         let height = checkpoint.cut.get_height(region);
         let call = Call::ProveSteps { side, source, key: transfer.get_key(), height };
         Ok(match self.call(Address { region, replica: None }, call, REGION_TIMEOUT_US).await? {
-            CallResult::Steps(steps) => Some(steps),
-            _ => None,
+            CallResult::Steps(steps) => steps,
+            _ => Vec::new(),
         })
     }
+}
+
+/// What one replica can prove from its own history.
+struct LocalProof {
+    proof: TransferProof,
+    root: Hash,
+    transfer: Transfer,
+    /// The other region's part in the transfer, if it has a covered step that `proof` lacks.
+    missing_side: Option<Side>,
+}
+
+/// Returns `None` if `region` does not know the transfer, or checkpoint `number` covers no step.
+/// A transfer that `region` sent takes precedence over a received one with the same key.
+fn prove_locally(
+    history: &History,
+    region: RegionId,
+    key: RequestKey,
+    number: u64,
+) -> io::Result<Option<LocalProof>> {
+    let mut reader = HistoryReader::new(history);
+    let first = match reader.find_first_event(Side::Source, None, key)? {
+        None => reader.find_first_event(Side::Destination, None, key)?,
+        sent => sent,
+    };
+    let Some(first) = first else { return Ok(None) };
+    let transfer = first.1.get_transfer().expect("only transfers are found").clone();
+    let checkpoint = history.read_checkpoint(number)?;
+    let height = checkpoint.cut.get_height(region);
+    if !reader.covers(height) {
+        // The region was rolled back, and has learned of a checkpoint with its lost head.
+        return Err(io::Error::other(format!(
+            "checkpoint {number} has the unknown height {height}"
+        )));
+    }
+    let steps = reader.prove_steps(&first, height)?;
+    let (source, destination) = (transfer.debit_account.region(), transfer.credit_account.region());
+    let (outgoing, incoming) = (
+        checkpoint.cut.get_channel(source, destination),
+        checkpoint.cut.get_channel(destination, source),
+    );
+    let (mut outcome, mut missing_side) = (None, None);
+    match first.1 {
+        Event::Decision { sequence, .. }
+            if steps.is_empty() && outgoing.is_some_and(|it| sequence < it.sent_count) =>
+        {
+            missing_side = Some(Side::Source);
+        }
+        _ if steps.is_empty() => return Ok(None),
+        Event::Request { outcome: Outcome::Held { sequence }, .. }
+            if incoming.is_some_and(|it| sequence < it.decided_count) =>
+        {
+            outcome = history.prove_outcome(&transfer, sequence, &checkpoint)?;
+            missing_side = outcome.is_none().then_some(Side::Destination);
+        }
+        _ => {}
+    }
+    let tree = &history.files.checkpoints.tree;
+    let checkpoint_path = prove_inclusion(tree, number - 1, number)?;
+    let proof = TransferProof { checkpoint, checkpoint_path, steps, outcome };
+    Ok(Some(LocalProof {
+        proof,
+        root: compute_tree_head(tree, number)?.root,
+        transfer,
+        missing_side,
+    }))
 }
 
 fn get_region(side: Side, transfer: &Transfer) -> RegionId {
@@ -101,12 +190,4 @@ fn get_region(side: Side, transfer: &Transfer) -> RegionId {
         Side::Source => transfer.debit_account.region(),
         Side::Destination => transfer.credit_account.region(),
     }
-}
-
-fn is_decision_covered(request: &Event<'_>, transfer: &Transfer, checkpoint: &Checkpoint) -> bool {
-    let &Event::Request { outcome: Outcome::Held { sequence }, .. } = request else { return false };
-    let head = checkpoint.cut.get_head(get_region(Side::Destination, transfer));
-    let channel =
-        head.and_then(|head| head.channels.get(get_region(Side::Source, transfer).index()));
-    channel.is_some_and(|channel| sequence < channel.decided_count)
 }

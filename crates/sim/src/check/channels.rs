@@ -71,6 +71,14 @@ impl Checker {
         channels.map(|channel| channel.holds.len() as u64 - channel.count_resolved(u64::MAX)).sum()
     }
 
+    /// Returns the oldest transfer of a channel that was decided, if `source` still holds it.
+    pub fn find_undelivered_outcome(&self, source: RegionId) -> Option<&Transfer> {
+        let channels = self.channels[source.index()].iter();
+        let mut oldest =
+            channels.filter_map(|it| it.holds.get(it.count_resolved(u64::MAX) as usize));
+        oldest.find(|hold| hold.decision.is_some()).map(|hold| &hold.transfer)
+    }
+
     pub(super) fn get_hold(&self, record: &Record) -> Option<&Hold> {
         let (Request::Transfer(transfer), Outcome::Held { sequence }) =
             (&record.request, record.outcome)

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Control, Currency, EventProof, Hash, Position, PublishedProof, RegionId,
-    RequestKey, ServiceError, TreeHead,
+    Checkpoint, Control, Currency, Event, EventProof, Hash, Outcome, OutcomeProof, Position,
+    PublishedProof, RegionId, RequestKey, ServiceError, TransferProof, TreeHead,
 };
 
 use super::{Checker, Invocation, Verdict, fail, require};
@@ -155,15 +155,55 @@ impl Checker {
         });
         let actual: Vec<_> = actual.collect();
         let mut expected = self.list_steps(key, &proof.checkpoint);
+        let step_count = expected.len();
+        if let Some(outcome) = &proof.outcome {
+            let is_valid = step_count > 1 && self.is_outcome_valid(key, outcome, proof, &tree);
+            require!(is_valid, Verifiability, "the proof of {key:?} has the invalid {outcome:?}");
+            expected.remove(1);
+            self.coverage.count_if(outcome.earlier.is_some(), Counter::EarlierCheckpointProof);
+        } else if step_count > 1 && expected[1].0 == at.region {
+            // The source's counters prove its steps.
+            expected = vec![expected[1]];
+            self.coverage.count(Counter::DestinationProof);
+        }
         expected.retain(|(region, _)| !unavailable_regions.contains(region));
         require!(
             actual == expected,
             Verifiability,
             "the proof of {key:?} at checkpoint {number} has steps {actual:?}; expected {expected:?}"
         );
-        self.coverage.count_if(actual.len() == 3, Counter::CrossRegionProof);
+        self.coverage
+            .count_if(step_count == 3 && unavailable_regions.is_empty(), Counter::CrossRegionProof);
+        self.coverage.count_if(actual.iter().any(|it| it.0 != at.region), Counter::FetchedProof);
         self.coverage.count_if(!unavailable_regions.is_empty(), Counter::PartialProof);
         Ok(())
+    }
+
+    fn is_outcome_valid(
+        &self,
+        key: RequestKey,
+        OutcomeProof { parcel, index, path, earlier }: &OutcomeProof,
+        proof: &TransferProof,
+        checkpoints: &TreeHead,
+    ) -> bool {
+        let hold = self.find_record(key).and_then(|(_, record)| self.get_hold(record));
+        let (Some(hold), Some(&Event::Request { outcome: Outcome::Held { sequence }, .. })) =
+            (hold, proof.steps.first().map(|step| &step.event))
+        else {
+            return false;
+        };
+        let (checkpoint, checkpoint_path) = match earlier {
+            Some(earlier) => (&earlier.checkpoint, &earlier.path),
+            None => (&proof.checkpoint, &proof.checkpoint_path),
+        };
+        let (source, destination) = (hold.transfer.debit_account, hold.transfer.credit_account);
+        let channel = checkpoint.cut.get_channel(destination.region(), source.region());
+        let outcomes = channel.map(|channel| channel.outcomes).unwrap_or_default();
+        let leaf = checkpoint.compute_hash();
+        verify_inclusion(&leaf, checkpoint.number - 1, checkpoint_path, checkpoints).is_ok()
+            && verify_inclusion(&parcel.compute_hash(), *index, path, &outcomes).is_ok()
+            && (parcel.first_sequence..parcel.get_end()).contains(&sequence)
+            && parcel.find_refusal(sequence) == hold.refusal
     }
 
     pub(super) fn check_proof_error(

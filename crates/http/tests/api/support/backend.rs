@@ -215,7 +215,12 @@ impl Backend for MemoryBackend {
         let (event_path, header_path) = (Vec::new(), Vec::new());
         let step =
             EventProof { event: events.remove(0), index: 0, event_path, header, header_path };
-        let proof = TransferProof { checkpoint, checkpoint_path: Vec::new(), steps: vec![step] };
+        let proof = TransferProof {
+            checkpoint,
+            checkpoint_path: Vec::new(),
+            steps: vec![step],
+            outcome: None,
+        };
         Ok(PublishedProof { proof, root, unavailable_regions: Vec::new() })
     }
 
