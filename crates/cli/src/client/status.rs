@@ -161,8 +161,8 @@ fn format_notices(overview: &Overview) -> String {
 fn format_duration(milliseconds: u64) -> String {
     match milliseconds / 1000 {
         0 => format!("{milliseconds}ms"),
-        ..60 => format!("{:.1}s", milliseconds as f64 / 1e3),
-        seconds @ ..3600 => format!("{}m{:02}s", seconds / 60, seconds % 60),
+        1..60 => format!("{:.1}s", milliseconds as f64 / 1e3),
+        seconds @ 60..3600 => format!("{}m{:02}s", seconds / 60, seconds % 60),
         seconds => format!("{}h{:02}m", seconds / 3600, seconds / 60 % 60),
     }
 }
