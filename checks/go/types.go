@@ -111,7 +111,19 @@ type adminAction struct {
 		TransfersPerSecond uint32
 		DurationMs         uint64
 	}
-	ResumeDrain *struct{ Source *region }
+	ResumeDrain     *struct{ Source *region }
+	IssueCredential *struct {
+		Credential [32]byte
+		Principal  struct {
+			enum
+			Bank                        *uint16
+			Treasury, Operator, Auditor *struct{}
+		}
+		Holder      string
+		ExpiresAtMs uint64
+		Replaces    *[32]byte
+	}
+	RevokeCredential *[32]byte
 }
 
 type transfer struct {

@@ -40,6 +40,25 @@ pub enum AdminAction {
         /// The sending region. The default is each of them.
         source: Option<RegionName>,
     },
+    /// Makes a certificate that the authority has signed valid in this region.
+    IssueCredential {
+        /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
+        credential: String,
+        /// Its role: `bank-N`, `treasury`, `operator` or `auditor`.
+        principal: String,
+        /// Who holds the private key, in 1 to 140 bytes without control characters.
+        holder: String,
+        /// When it expires.
+        #[schema(value_type = String, format = DateTime)]
+        expires_at: Timestamp,
+        /// A credential of the same role to revoke in the same step.
+        replaces: Option<String>,
+    },
+    /// Makes a credential other than the sender's invalid in this region, forever.
+    RevokeCredential {
+        /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
+        credential: String,
+    },
 }
 
 /// A region's present settings.
@@ -53,6 +72,22 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The limits in force, by sending region.
     pub drain_limits: BTreeMap<RegionName, DrainLimit>,
+}
+
+/// A credential that a region has issued or revoked. One that was only revoked has no details.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Credential {
+    /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
+    pub id: String,
+    /// Its role.
+    pub principal: Option<String>,
+    /// Who holds the private key.
+    pub holder: Option<String>,
+    /// When its certificate expires.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    /// The height at which it was revoked.
+    pub revoked_height: Option<u64>,
 }
 
 /// The thresholds of the link modes.

@@ -69,6 +69,12 @@ pub enum Reason {
     SupplyCapExceeded,
     /// An administration command has a value that is out of range.
     InvalidCommand,
+    /// The command's sender, or the credential to issue, is revoked.
+    CredentialRevoked,
+    /// The command would revoke the credential that sent it.
+    SelfRevocation,
+    /// The credential, or the one that it replaces, is recorded with another role.
+    RoleMismatch,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

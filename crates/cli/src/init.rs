@@ -1,4 +1,4 @@
-//! `zledger init`: creates the configuration and keys of a ledger on real hosts.
+//! `zledger init`: creates the configuration and certificates of a ledger on real hosts.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -12,11 +12,15 @@ pub struct Arguments {
     /// The directory to write to, which must be missing or empty
     #[arg(long = "output", value_name = "DIR")]
     output_directory: PathBuf,
+    /// The directory with each host's REGION-INDEX.csr from `zledger certificate request`. Without
+    /// it, the private keys of all replicas and clients are generated here, which suits a trial
+    #[arg(long = "requests", value_name = "DIR")]
+    request_directory: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let root = &arguments.output_directory;
-    let cluster_file = initialize_deployment(&arguments.deployment, root)?;
+    let (root, requests) = (&arguments.output_directory, arguments.request_directory.as_deref());
+    let cluster_file = initialize_deployment(&arguments.deployment, requests, root)?;
     let mut output = io::stdout().lock();
     for (name, region) in &cluster_file.regions {
         for (index, replica) in (0..).zip(&region.replicas) {
@@ -26,10 +30,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     writeln!(
         output,
-        "\nCopy each directory to its host, and run there:\n  \
+        "\nCopy each directory's files to its host, and run there:\n  \
          zledger server --config server.toml --format new\n  \
          zledger server --config server.toml\nClients use {}.",
         root.join(ClusterFile::FILE_NAME).display()
     )?;
-    Ok(())
+    let private_keys = match requests {
+        Some(_) => "The only private key in the output is ca.key. Keep it from the operators.",
+        None => "The output holds every private key. For production, use --requests instead.",
+    };
+    Ok(writeln!(output, "{private_keys}")?)
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod bench;
+mod certificate;
 mod client;
 mod demo;
 mod dev;
@@ -53,6 +54,9 @@ enum Command {
     Bench(bench::Arguments),
     /// Create the configuration and keys of a ledger on real hosts
     Init(init::Arguments),
+    /// Generate private keys on their own host, and sign their certificates
+    #[command(subcommand)]
+    Certificate(certificate::Command),
     /// Run one replica
     Server(server::Arguments),
 }
@@ -81,6 +85,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Init(arguments) => init::run(arguments),
+        Command::Certificate(command) => certificate::run(command),
         Command::Server(arguments) => server::run(arguments),
     }
 }

@@ -1,4 +1,4 @@
-//! `zledger server`: runs, formats or attests one replica.
+//! `zledger server`: runs, checks, formats or attests one replica.
 
 use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
@@ -22,6 +22,20 @@ pub struct Arguments {
     /// is recorded in the chain. A false statement can lose acknowledged transfers
     #[arg(long, value_name = "REASON", conflicts_with = "format")]
     attest_disk: Option<String>,
+    /// Check the configuration, keys, certificate and file modes, and exit
+    #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
+    check: bool,
+    /// The format of the log on standard error. ZLEDGER_LOG sets its level
+    #[arg(long, value_enum, default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    /// For reading
+    Text,
+    /// One object per line
+    Json,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -37,25 +51,45 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(reason) = arguments.attest_disk {
         return zledger_server::attest_disk(&config, &reason);
     }
+    config.check_files(&arguments.config)?;
+    if arguments.check {
+        return zledger_server::load_identity(&config).map(drop);
+    }
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
         Some(Purpose::Replacement) => {
             zledger_server::format_directory(&config, DiskOrigin::Replaced)
         }
         None => {
-            tracing_subscriber::fmt()
-                .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
-                .with_ansi(std::io::stderr().is_terminal())
-                .with_writer(std::io::stderr)
-                // Reporting a failed write to the log would panic if that is on a full disk.
-                .log_internal_errors(false)
-                .init();
-            abort_on_panic();
-            match zledger_server::run_replica(&config)? {
-                Exit::Signal => Ok(()),
-                Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+            install_logger(arguments.log_format);
+            let result = run_replica(&config);
+            if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
+                tracing::error!(error = format!("{error:#}"), "the replica stopped");
+                std::process::exit(1);
             }
+            result
         }
+    }
+}
+
+fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
+    abort_on_panic();
+    tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+    match zledger_server::run_replica(config)? {
+        Exit::Signal => Ok(()),
+        Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+    }
+}
+
+fn install_logger(format: LogFormat) {
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
+        .with_writer(io::stderr)
+        // Reporting a failed write to the log would panic if that is on a full disk.
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
     }
 }
 

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
-use zledger_api::{AdminRequest, Outcome, Settings, Uuid};
+use serde::de::DeserializeOwned;
+use zledger_api::{AdminRequest, Credential, ListReply, Outcome, Settings, Uuid};
 
 use crate::{Client, Error, region::Lane, retry::Call};
 
@@ -22,7 +23,20 @@ impl Client {
 
     /// Reads the present settings of `region`.
     pub async fn get_settings(&self, region: &str) -> Result<Settings, Error> {
-        let (path, body) = (PathAndQuery::from_static("/v1/admin/settings"), Bytes::new());
+        self.read_admin_route(region, "/v1/admin/settings").await
+    }
+
+    /// Lists the credentials that `region` has issued or revoked.
+    pub async fn list_credentials(&self, region: &str) -> Result<Vec<Credential>, Error> {
+        Ok(self.read_admin_route::<ListReply<_>>(region, "/v1/admin/credentials").await?.results)
+    }
+
+    async fn read_admin_route<Reply: DeserializeOwned>(
+        &self,
+        region: &str,
+        path: &'static str,
+    ) -> Result<Reply, Error> {
+        let (path, body) = (PathAndQuery::from_static(path), Bytes::new());
         let call = Call { method: Method::GET, path, body, lane: Lane::Single, is_write: false };
         self.send_call(region, call).await
     }

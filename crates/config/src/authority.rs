@@ -1,58 +1,84 @@
 //! The certificate authority that issues replica and client certificates.
 //!
-//! Keys are ECDSA P-256, which every TLS stack accepts. Certificates carry the key identifiers and
-//! key usages that OpenSSL's strict mode, the default of Python 3.13, requires.
+//! Certificates carry the key identifiers and key usages that OpenSSL's strict mode, the default of
+//! Python 3.13, requires.
 
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
 use zledger_types::Principal;
 
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, write_file};
-use crate::identity::{get_client_name, get_replica_server_name};
+use crate::files::{Access, read_file, write_file};
+use crate::identity::{INITIAL_CREDENTIAL_NAME, get_client_name, get_replica_server_name};
+use crate::request::{SigningRequest, generate_tls_key, load_tls_key};
 
-/// Certificates are valid from this long before their creation, to allow for clock skew.
-const BACKDATING: Duration = Duration::from_hours(24);
-/// The longest validity that Apple's TLS stack accepts for a server certificate.
-const LEAF_VALIDITY: Duration = Duration::from_hours(825 * 24);
-const AUTHORITY_VALIDITY: Duration = Duration::from_hours(3650 * 24);
+/// The longest validity that Apple's TLS stack accepts for a server certificate, less a day of
+/// backdating.
+pub const MAX_VALIDITY_DAYS: u16 = 824;
 
-/// Issues certificates and writes them with their keys. Only the owner can read a key file.
+const DAY: Duration = Duration::from_hours(24);
+const AUTHORITY_VALIDITY_DAYS: u16 = 3650;
+
+/// The identity that a certificate states.
+#[derive(Clone, Copy, Debug)]
+pub enum Subject<'a> {
+    /// A client, which is valid once an operator has recorded it.
+    Client(Principal),
+    /// A client that is generated together with the ledger, and needs no record.
+    InitialClient(Principal),
+    /// A replica.
+    Replica {
+        /// The name of its region.
+        region_name: &'a str,
+        /// Its index.
+        index: u8,
+        /// The IP addresses and DNS names of its API URL.
+        hosts: &'a [&'a str],
+    },
+}
+
+/// Signs certificates. Only the owner can read a key file that it writes.
 pub struct CertificateAuthority {
     issuer: Issuer<'static, KeyPair>,
+    validity_days: u16,
 }
 
 impl CertificateAuthority {
     /// Creates an authority, and writes its certificate and key to `output`.
     pub fn create(output: &Credential) -> Result<Self, ConfigError> {
-        let mut parameters = build_parameters("zledger certificate authority", AUTHORITY_VALIDITY);
+        let name = "zledger certificate authority";
+        let mut parameters = build_parameters(name, AUTHORITY_VALIDITY_DAYS);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().with_path(&output.key)?;
-        let certificate = parameters.self_signed(&key).with_path(&output.certificate)?;
-        write_credential(output, &certificate, &key)?;
-        Ok(Self { issuer: Issuer::new(parameters, key) })
+        let key = generate_tls_key(&output.key)?;
+        write_certificate(&output.certificate, parameters.self_signed(&key))?;
+        Ok(Self { issuer: Issuer::new(parameters, key), validity_days: MAX_VALIDITY_DAYS })
     }
 
-    /// Issues a client certificate for `principal`.
+    /// Reads the authority in `files`, to sign certificates that last `validity_days`.
+    pub fn load(files: &Credential, validity_days: u16) -> Result<Self, ConfigError> {
+        let (key, certificate) = (load_tls_key(&files.key)?, read_file(&files.certificate)?);
+        let issuer = Issuer::from_ca_cert_pem(&String::from_utf8_lossy(&certificate), key);
+        Ok(Self { issuer: issuer.with_path(&files.certificate)?, validity_days })
+    }
+
+    /// Generates the key and certificate of a [`Subject::InitialClient`].
     pub fn issue_client(
         &self,
         principal: Principal,
         output: &Credential,
     ) -> Result<(), ConfigError> {
-        self.issue_certificate(
-            vec![get_client_name(principal)],
-            vec![ExtendedKeyUsagePurpose::ClientAuth],
-            output,
-        )
+        let key = generate_tls_key(&output.key)?;
+        self.sign_key(Subject::InitialClient(principal), &key, &output.certificate)
     }
 
-    /// Issues a replica's certificate. `hosts` are the IP addresses and DNS names of its API URL.
+    /// Generates the key and certificate of a [`Subject::Replica`].
     pub fn issue_replica(
         &self,
         region_name: &str,
@@ -60,47 +86,71 @@ impl CertificateAuthority {
         hosts: &[&str],
         output: &Credential,
     ) -> Result<(), ConfigError> {
-        let mut names = vec![get_replica_server_name(region_name, index)];
-        names.extend(hosts.iter().map(|&host| host.to_owned()));
-        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue_certificate(names, usages, output)
+        let key = generate_tls_key(&output.key)?;
+        self.sign_key(Subject::Replica { region_name, index, hosts }, &key, &output.certificate)
     }
 
-    /// Issues a leaf certificate for `names`, the first of which is the identity.
-    fn issue_certificate(
+    /// Writes a certificate for the key of `request` to `output`.
+    pub fn sign_request(
         &self,
-        names: Vec<String>,
-        usages: Vec<ExtendedKeyUsagePurpose>,
-        output: &Credential,
+        subject: Subject<'_>,
+        request: &SigningRequest,
+        output: &Path,
     ) -> Result<(), ConfigError> {
-        let mut parameters = build_parameters(&names[0], LEAF_VALIDITY);
+        self.sign_key(subject, &request.tls_key, output)
+    }
+
+    fn sign_key(
+        &self,
+        subject: Subject<'_>,
+        key: &impl PublicKeyData,
+        output: &Path,
+    ) -> Result<(), ConfigError> {
+        let names = subject.list_names();
+        let mut parameters = build_parameters(&names[0], self.validity_days);
         parameters.subject_alt_names =
-            CertificateParams::new(names).with_path(&output.certificate)?.subject_alt_names;
+            CertificateParams::new(names).with_path(output)?.subject_alt_names;
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages = usages;
+        if matches!(subject, Subject::Replica { .. }) {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().with_path(&output.key)?;
-        let certificate =
-            parameters.signed_by(&key, &self.issuer).with_path(&output.certificate)?;
-        write_credential(output, &certificate, &key)
+        // The default derives from the key, and so would repeat in a renewal.
+        parameters.serial_number = Some(rand::random::<u64>().into());
+        write_certificate(output, parameters.signed_by(key, &self.issuer))
     }
 }
 
-fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
-    let not_before = SystemTime::now() - BACKDATING;
-    let mut parameters = CertificateParams::default();
+impl Subject<'_> {
+    /// The first name is the identity.
+    fn list_names(self) -> Vec<String> {
+        match self {
+            Self::Client(principal) => vec![get_client_name(principal)],
+            Self::InitialClient(principal) => {
+                vec![get_client_name(principal), INITIAL_CREDENTIAL_NAME.to_owned()]
+            }
+            Self::Replica { region_name, index, hosts } => {
+                let hosts = hosts.iter().map(|&host| host.to_owned());
+                [get_replica_server_name(region_name, index)].into_iter().chain(hosts).collect()
+            }
+        }
+    }
+}
+
+/// The validity starts a day ago, to allow for clock skew.
+fn build_parameters(common_name: &str, validity_days: u16) -> CertificateParams {
+    let (now, mut parameters) = (SystemTime::now(), CertificateParams::default());
     parameters.distinguished_name.push(DnType::CommonName, common_name);
-    parameters.not_before = not_before.into();
-    parameters.not_after = (not_before + validity).into();
+    parameters.not_before = (now - DAY).into();
+    parameters.not_after = (now + DAY * validity_days.into()).into();
     parameters
 }
 
-fn write_credential(
-    output: &Credential,
-    certificate: &rcgen::Certificate,
-    key: &KeyPair,
+fn write_certificate(
+    path: &Path,
+    certificate: Result<rcgen::Certificate, rcgen::Error>,
 ) -> Result<(), ConfigError> {
-    write_file(&output.key, key.serialize_pem().as_bytes(), Access::OwnerOnly)?;
-    write_file(&output.certificate, certificate.pem().as_bytes(), Access::Public)
+    write_file(path, certificate.with_path(path)?.pem().as_bytes(), Access::Public)
 }

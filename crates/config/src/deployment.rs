@@ -14,8 +14,10 @@ use crate::error::{ConfigError, PathContext};
 use crate::files::{Access, read_file, write_file};
 use crate::layout::{
     CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, format_replica_name, get_replica_directory,
+    get_request_path,
 };
-use crate::provision::{NewLedger, NewRegion};
+use crate::provision::{NewLedger, NewRegion, ReplicaKeys};
+use crate::request::SigningRequest;
 use crate::server_config::{
     DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
 };
@@ -46,16 +48,22 @@ struct DeployedRegion {
 /// Creates the ledger that the TOML file at `path` describes in `output_directory`, which must be
 /// missing or empty, and returns the contents of its `cluster.json`.
 ///
-/// Each replica's directory is self-contained, so that its host needs no other file. Invalid input
+/// With `request_directory`, which has each replica's signing request, no private key is generated
+/// but the authority's. A replica's host needs no file outside its own directory. Invalid input
 /// writes nothing. `cluster.json` is written last, so its presence shows that the rest is complete.
 pub fn initialize_deployment(
     path: &Path,
+    request_directory: Option<&Path>,
     output_directory: &Path,
 ) -> Result<ClusterFile, ConfigError> {
     let deployment: Deployment = toml::from_slice(&read_file(path)?).with_path(path)?;
     deployment.validate().with_path(path)?;
     let regions = deployment.regions.iter().map(DeployedRegion::to_new_region);
-    let ledger = NewLedger::generate(regions.collect()).with_path(path)?;
+    let ledger = match request_directory {
+        Some(directory) => NewLedger::new(regions.collect(), deployment.load_requests(directory)?),
+        None => NewLedger::generate(regions.collect()),
+    };
+    let ledger = ledger.with_path(path)?;
     create_empty_directory(output_directory)?;
     ledger.save(output_directory)?;
     for region in &deployment.regions {
@@ -84,6 +92,7 @@ impl Deployment {
                 "runtime_directory {runtime_directory:?} is inside data_directory"
             ));
         }
+        self.link.validate().map_err(|error| format!("link.{error}"))?;
         let mut addresses = BTreeSet::new();
         for &host in self.regions.iter().flat_map(|region| &region.hosts) {
             if host.ip().is_unspecified() || !(1..u16::MAX).contains(&host.port()) {
@@ -100,6 +109,31 @@ impl Deployment {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a repeated key, with which one host would count as two replicas.
+    fn load_requests(&self, directory: &Path) -> Result<Vec<Vec<ReplicaKeys>>, ConfigError> {
+        let mut keys = BTreeSet::new();
+        let mut load_request = |region: &DeployedRegion, index: u8| {
+            let path = get_request_path(directory, &format_replica_name(&region.name, index));
+            let request = SigningRequest::load(&path)?;
+            match request.signing_key {
+                Some(key) if keys.insert(*key.as_bytes()) => {
+                    Ok(ReplicaKeys::Requested(request, key))
+                }
+                Some(_) => {
+                    Err("another replica's request has the same signing key").with_path(&path)
+                }
+                None => {
+                    Err("the request has no signing key; make it with --replica").with_path(&path)
+                }
+            }
+        };
+        (self.regions.iter())
+            .map(|region| {
+                (0..).zip(&region.hosts).map(|(index, _)| load_request(region, index)).collect()
+            })
+            .collect()
     }
 
     /// Adds the configuration and the ledger's public files to a replica's directory under `root`.

@@ -63,6 +63,27 @@ pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, ConfigError> {
     Ok(contents)
 }
 
+/// Like [`read_file`], but refuses a file that anyone but its owner can access.
+pub(crate) fn read_private_file(path: &Path) -> Result<Vec<u8>, ConfigError> {
+    check_access(path, Access::OwnerOnly).and_then(|()| read_file(path))
+}
+
+/// Fails if the file's mode gives other users more than `access` does.
+pub(crate) fn check_access(path: &Path, access: Access) -> Result<(), ConfigError> {
+    let mode = fs::metadata(path).with_path(path)?.permissions().mode() & 0o777;
+    let (forbidden_bits, exposure, remedy) = match access {
+        Access::Public => (0o022, "write", "go-w"),
+        Access::OwnerOnly => (0o077, "access", "600"),
+    };
+    match mode & forbidden_bits {
+        0 => Ok(()),
+        _ => {
+            Err(format!("mode is {mode:04o}, so other users can {exposure} it; run chmod {remedy}"))
+                .with_path(path)
+        }
+    }
+}
+
 /// Returns the absolute path of the directory that contains `path`.
 pub(crate) fn get_parent_directory(path: &Path) -> Result<PathBuf, ConfigError> {
     let mut directory = std::path::absolute(path).with_path(path)?;

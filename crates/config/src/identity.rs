@@ -4,10 +4,17 @@
 //! `replica-INDEX.REGION.zledger`. No principal starts with `replica-`, so the two never overlap.
 //! The functions here read names only: the TLS handshake must have verified the certificate.
 
+use std::path::Path;
+
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
-use zledger_types::{BankId, Genesis, Principal};
+use zledger_types::{ClientIdentity, CredentialId, Genesis, Principal};
 
+use crate::error::{ConfigError, PathContext};
+use crate::tls::load_certificates;
+
+/// A second name in the certificates that are generated together with the ledger.
+pub(crate) const INITIAL_CREDENTIAL_NAME: &str = "initial-credential.invalid";
 const IDENTITY_SUFFIX: &str = ".zledger";
 const CLIENT_SUFFIX: &str = ".client.zledger";
 
@@ -18,17 +25,27 @@ pub fn get_replica_server_name(region_name: &str, index: u8) -> String {
 
 /// Returns the key of `principal` in [`ClusterFile::credentials`](crate::ClusterFile::credentials).
 pub fn get_credential_name(principal: Principal) -> String {
-    match principal {
-        Principal::Bank(bank) => format!("bank-{bank}"),
-        Principal::Treasury => "treasury".to_owned(),
-        Principal::Operator => "operator".to_owned(),
-        Principal::Auditor => "auditor".to_owned(),
-    }
+    principal.to_string()
 }
 
-/// Returns the principal of a client's certificate, or `None` for any other certificate.
-pub fn identify_client(certificate: &CertificateDer<'_>) -> Option<Principal> {
-    parse_client_name(&read_identity(certificate)?)
+/// Returns what a client's certificate states, or `None` for any other certificate.
+pub fn identify_client(certificate: &CertificateDer<'_>) -> Option<ClientIdentity> {
+    let principal = read_identity(certificate)?.strip_suffix(CLIENT_SUFFIX)?.parse().ok()?;
+    let is_initial = (EndEntityCert::try_from(certificate).ok()?.valid_dns_names())
+        .any(|name| name == INITIAL_CREDENTIAL_NAME);
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    Some(ClientIdentity {
+        principal,
+        credential: CredentialId::from_public_key(parsed.public_key().raw),
+        expires_at_ms: u64::try_from(parsed.validity().not_after.timestamp()).ok()? * 1000,
+        is_initial,
+    })
+}
+
+/// Like [`identify_client`], for the PEM file at `path`.
+pub fn read_client_identity(path: &Path) -> Result<ClientIdentity, ConfigError> {
+    let identity = identify_client(&load_certificates(path)?[0]);
+    identity.ok_or("the certificate names no bank, treasury, operator or auditor").with_path(path)
 }
 
 /// Returns the region index and replica index of a certificate that names a replica in `genesis`.
@@ -45,22 +62,8 @@ pub(crate) fn get_client_name(principal: Principal) -> String {
     get_credential_name(principal) + CLIENT_SUFFIX
 }
 
-fn parse_client_name(name: &str) -> Option<Principal> {
-    let principal = match name.strip_suffix(CLIENT_SUFFIX)? {
-        "treasury" => Principal::Treasury,
-        "operator" => Principal::Operator,
-        "auditor" => Principal::Auditor,
-        label => {
-            let bank = BankId(label.strip_prefix("bank-")?.parse().ok()?);
-            (bank != BankId::TREASURY && bank <= BankId::MAX).then_some(Principal::Bank(bank))?
-        }
-    };
-    // A principal has one spelling: `bank-017` is not `bank-17`.
-    (name == get_client_name(principal)).then_some(principal)
-}
-
 /// Returns the certificate's only DNS name under `.zledger`. Two such names are ambiguous.
-fn read_identity(certificate: &CertificateDer<'_>) -> Option<String> {
+pub(crate) fn read_identity(certificate: &CertificateDer<'_>) -> Option<String> {
     let certificate = EndEntityCert::try_from(certificate).ok()?;
     let mut names = certificate.valid_dns_names().filter(|name| name.ends_with(IDENTITY_SUFFIX));
     let name = names.next()?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use zledger_types::{Genesis, SigningKey};
 
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, read_file, read_json, write_file};
+use crate::files::{Access, read_json, read_private_file, write_file};
 
 /// Returns a new key from a cryptographically secure generator.
 pub fn generate_signing_key() -> SigningKey {
@@ -19,7 +19,7 @@ pub fn save_signing_key(path: &Path, key: &SigningKey) -> Result<(), ConfigError
 
 /// Reads a key that [`save_signing_key`] wrote.
 pub fn load_signing_key(path: &Path) -> Result<SigningKey, ConfigError> {
-    let seed = <[u8; 32]>::try_from(read_file(path)?)
+    let seed = <[u8; 32]>::try_from(read_private_file(path)?)
         .map_err(|contents| format!("signing key has {} bytes, expected 32", contents.len()))
         .with_path(path)?;
     Ok(SigningKey::from_bytes(&seed))

@@ -14,10 +14,11 @@ mod identity;
 mod keys;
 pub mod layout;
 mod provision;
+mod request;
 mod server_config;
 mod tls;
 
-pub use authority::CertificateAuthority;
+pub use authority::{CertificateAuthority, MAX_VALIDITY_DAYS, Subject};
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
@@ -25,10 +26,12 @@ pub use expiry::read_certificate_expiry;
 pub use files::{Access, read_json, write_file, write_json};
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,
+    read_client_identity,
 };
 pub use keys::{generate_signing_key, load_signing_key, load_trust_root, save_signing_key};
 pub use provision::{NewLedger, NewRegion};
+pub use request::{SigningRequest, create_client_request, create_replica_request};
 pub use server_config::{
     DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
 };
-pub use tls::{load_client_tls, load_server_tls};
+pub use tls::{load_client_tls, load_server_tls, verify_certificate};

@@ -3,18 +3,19 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use zledger_types::{BankId, Genesis, GenesisError, Principal, Region, SigningKey};
+use zledger_types::{BankId, Genesis, GenesisError, Principal, PublicKey, Region, SigningKey};
 
-use crate::authority::CertificateAuthority;
-use crate::cluster_file::{ClusterFile, Credential, RegionEntry};
+use crate::authority::{CertificateAuthority, Subject};
+use crate::cluster_file::{ClusterFile, RegionEntry};
 use crate::error::ConfigError;
 use crate::files::write_json;
 use crate::identity::get_credential_name;
 use crate::keys::{generate_signing_key, save_signing_key};
 use crate::layout::{
-    CA_CERTIFICATE_FILE, CA_KEY_FILE, ReplicaFiles, TRUST_ROOT_FILE, get_client_credential,
+    CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, get_authority, get_client_credential,
     get_replica_directory,
 };
+use crate::request::SigningRequest;
 
 /// One region of a [`NewLedger`].
 pub struct NewRegion {
@@ -26,43 +27,71 @@ pub struct NewRegion {
     pub replica_hosts: Vec<Vec<String>>,
 }
 
+/// Where a replica's private keys come from.
+pub(crate) enum ReplicaKeys {
+    /// They are generated here, with this signing key.
+    Generated(SigningKey),
+    /// They are on the replica's host, which sent this request and public signing key.
+    Requested(SigningRequest, PublicKey),
+}
+
 /// A validated ledger that is not yet on disk.
 pub struct NewLedger {
     genesis: Genesis,
     regions: Vec<NewRegion>,
     /// By region, then replica.
-    signing_keys: Vec<Vec<SigningKey>>,
+    keys: Vec<Vec<ReplicaKeys>>,
 }
 
 impl NewLedger {
     /// Generates the signing keys and the trust root. It fails if `regions` is invalid.
     pub fn generate(regions: Vec<NewRegion>) -> Result<Self, GenesisError> {
-        let signing_keys: Vec<Vec<_>> = (regions.iter())
-            .map(|region| region.replica_hosts.iter().map(|_| generate_signing_key()).collect())
-            .collect();
-        let members = regions.iter().zip(&signing_keys).map(|(region, keys)| Region {
-            name: region.name.clone(),
-            banks: region.banks.iter().copied().map(BankId).collect(),
-            replica_keys: keys.iter().map(Into::into).collect(),
-        });
-        Ok(Self { genesis: Genesis::new(members.collect())?, regions, signing_keys })
+        let generate_keys = |_| ReplicaKeys::Generated(generate_signing_key());
+        let keys = regions.iter().map(|it| it.replica_hosts.iter().map(generate_keys).collect());
+        let keys = keys.collect();
+        Self::new(regions, keys)
     }
 
-    /// Writes every key and certificate under `root`, and then the trust root.
+    pub(crate) fn new(
+        regions: Vec<NewRegion>,
+        keys: Vec<Vec<ReplicaKeys>>,
+    ) -> Result<Self, GenesisError> {
+        let get_public_key = |keys: &ReplicaKeys| match keys {
+            ReplicaKeys::Generated(key) => key.into(),
+            ReplicaKeys::Requested(_, key) => *key,
+        };
+        let members = regions.iter().zip(&keys).map(|(region, keys)| Region {
+            name: region.name.clone(),
+            banks: region.banks.iter().copied().map(BankId).collect(),
+            replica_keys: keys.iter().map(get_public_key).collect(),
+        });
+        Ok(Self { genesis: Genesis::new(members.collect())?, regions, keys })
+    }
+
+    /// Writes every key and certificate under `root`, and then the trust root. Client credentials
+    /// are generated only if the replicas' keys are.
     pub fn save(&self, root: &Path) -> Result<(), ConfigError> {
-        let output =
-            Credential { certificate: root.join(CA_CERTIFICATE_FILE), key: root.join(CA_KEY_FILE) };
-        let authority = CertificateAuthority::create(&output)?;
-        for principal in list_principals(self.regions.iter().flat_map(|region| &region.banks)) {
-            let output = get_client_credential(root, &get_credential_name(principal));
-            authority.issue_client(principal, &output)?;
+        let authority = CertificateAuthority::create(&get_authority(root))?;
+        if self.keys.iter().flatten().all(|keys| matches!(keys, ReplicaKeys::Generated(_))) {
+            for principal in list_principals(self.regions.iter().flat_map(|region| &region.banks)) {
+                let output = get_client_credential(root, &get_credential_name(principal));
+                authority.issue_client(principal, &output)?;
+            }
         }
-        for (region, keys) in self.regions.iter().zip(&self.signing_keys) {
-            for ((index, hosts), key) in (0..).zip(&region.replica_hosts).zip(keys) {
-                let files = ReplicaFiles::new(&get_replica_directory(root, &region.name, index));
-                let hosts: Vec<_> = hosts.iter().map(String::as_str).collect();
-                authority.issue_replica(&region.name, index, &hosts, &files.credential)?;
-                save_signing_key(&files.signing_key, key)?;
+        for (NewRegion { name, replica_hosts, .. }, keys) in self.regions.iter().zip(&self.keys) {
+            for ((index, hosts), keys) in (0..).zip(replica_hosts).zip(keys) {
+                let files = ReplicaFiles::new(&get_replica_directory(root, name, index));
+                let hosts = &hosts.iter().map(String::as_str).collect::<Vec<_>>();
+                match keys {
+                    ReplicaKeys::Generated(key) => {
+                        authority.issue_replica(name, index, hosts, &files.credential)?;
+                        save_signing_key(&files.signing_key, key)?;
+                    }
+                    ReplicaKeys::Requested(request, _) => {
+                        let subject = Subject::Replica { region_name: name, index, hosts };
+                        authority.sign_request(subject, request, &files.credential.certificate)?;
+                    }
+                }
             }
         }
         write_json(&root.join(TRUST_ROOT_FILE), &self.genesis)

@@ -9,7 +9,8 @@ use zledger_types::{Genesis, LinkSettings, SigningKey};
 
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, read_file, resolve_paths, write_file};
+use crate::files::{Access, check_access, read_file, resolve_paths, write_file};
+use crate::identity::{get_replica_server_name, read_identity};
 use crate::{keys, tls};
 
 /// The default of [`ServerConfig::election_timeout_ms`].
@@ -117,6 +118,26 @@ impl ServerConfig {
     /// Writes the file to `path` atomically, with its paths unchanged.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         write_file(path, toml::to_string(self).with_path(path)?.as_bytes(), Access::Public)
+    }
+
+    /// Checks the modes of the files that the configuration at `path` names, and that the
+    /// certificate is this replica's, is valid now, and matches its key.
+    pub fn check_files(&self, path: &Path) -> Result<(), ConfigError> {
+        for path in [path, &self.trust_root, &self.ca_certificate, &self.certificate] {
+            check_access(path, Access::Public)?;
+        }
+        for path in [&self.key, &self.signing_key] {
+            check_access(path, Access::OwnerOnly)?;
+        }
+        tls::verify_certificate(&self.ca_certificate, &self.certificate)?;
+        let actual =
+            read_identity(&tls::load_certificates(&self.certificate)?[0]).unwrap_or_default();
+        let expected = get_replica_server_name(&self.region, self.replica);
+        if actual != expected {
+            return Err(format!("the certificate is for {actual:?}, expected {expected:?}"))
+                .with_path(&self.certificate);
+        }
+        self.load_server_tls().map(drop)
     }
 
     /// Reads the trust root, and checks that it has exactly this file's regions and replicas.

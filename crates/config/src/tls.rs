@@ -9,8 +9,9 @@ use std::sync::Arc;
 use rustls::RootCertStore;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 
 use crate::cluster_file::Credential;
@@ -39,22 +40,31 @@ pub fn load_server_tls(
     ca_certificate: &Path,
     credential: &Credential,
 ) -> Result<rustls::ServerConfig, ConfigError> {
-    let provider = get_provider();
-    let verifier = WebPkiClientVerifier::builder_with_provider(
-        load_root_store(ca_certificate)?,
-        provider.clone(),
-    )
-    .build()
-    .with_path(ca_certificate)?;
-    rustls::ServerConfig::builder_with_provider(provider)
+    rustls::ServerConfig::builder_with_provider(get_provider())
         .with_protocol_versions(&[&TLS13])
         .expect("ring supports TLS 1.3")
-        .with_client_cert_verifier(verifier)
+        .with_client_cert_verifier(load_verifier(ca_certificate)?)
         .with_single_cert(
             load_certificates(&credential.certificate)?,
             load_private_key(&credential.key)?,
         )
         .with_path(&credential.key)
+}
+
+/// Checks that the authority signed the certificate at `path`, and that it is valid now.
+pub fn verify_certificate(ca_certificate: &Path, path: &Path) -> Result<(), ConfigError> {
+    let chain = load_certificates(path)?;
+    (load_verifier(ca_certificate)?.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()))
+        .map(drop)
+        .map_err(|error| format!("not valid under {}: {error}", ca_certificate.display()))
+        .with_path(path)
+}
+
+fn load_verifier(ca_certificate: &Path) -> Result<Arc<dyn ClientCertVerifier>, ConfigError> {
+    let roots = load_root_store(ca_certificate)?;
+    WebPkiClientVerifier::builder_with_provider(roots, get_provider())
+        .build()
+        .with_path(ca_certificate)
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only cc")]
@@ -70,7 +80,7 @@ fn load_root_store(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
     Ok(Arc::new(store))
 }
 
-fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_file(path)?)
         .collect::<Result<_, _>>()
         .with_path(path)?;

@@ -111,7 +111,7 @@ fn handshake_identifies_clients_and_replicas() {
     let genesis = build_genesis(3);
 
     let bank = run_handshake(directory, &get_credential(directory, "bank"), "127.0.0.1").unwrap();
-    assert_eq!(identify_client(&bank), Some(Principal::Bank(BankId(17))));
+    assert_eq!(identify_client(&bank).map(|it| it.principal), Some(Principal::Bank(BankId(17))));
     assert_eq!(identify_replica(&genesis, &bank), None);
 
     let server_name = get_replica_server_name("fra", 2);
@@ -152,7 +152,8 @@ fn every_principal_survives_its_certificate() {
         let credential = get_credential(directory.path(), &get_credential_name(principal));
         authority.issue_client(principal, &credential).unwrap();
         assert_eq!(
-            identify_client(&CertificateDer::from_pem_file(credential.certificate).unwrap()),
+            identify_client(&CertificateDer::from_pem_file(credential.certificate).unwrap())
+                .map(|it| it.principal),
             Some(principal)
         );
     }

@@ -125,7 +125,14 @@ impl Cluster {
         principal: Principal,
         mut request: Request<Body>,
     ) -> (u16, Bytes) {
-        request.extensions_mut().insert(principal);
+        let (credential, expires_at_ms) = (Default::default(), u64::MAX);
+        let identity = zledger_types::ClientIdentity {
+            principal,
+            credential,
+            expires_at_ms,
+            is_initial: true,
+        };
+        request.extensions_mut().insert(identity);
         let Member { router, replica, .. } = &mut self.members[index];
         let router = router.get_or_insert_with(|| {
             let backend = Arc::new(ServiceBackend(replica.service.clone(), Default::default()));

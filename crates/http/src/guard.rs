@@ -13,11 +13,12 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::time::{Instant, timeout};
 use zledger_api::{LEADER_HEADER, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES, ProblemCode};
-use zledger_types::Principal;
+use zledger_types::{ClientIdentity, Principal};
 
 use crate::{
     Backend,
     admission::{FairPool, Permit},
+    credentials::CredentialCheck,
     error::{Error, Result},
     service::Service,
 };
@@ -91,9 +92,13 @@ pub(crate) async fn guard_request<B: Backend>(
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let (parts, mut body) = request.into_parts();
     let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
-        Ok((permit, bytes)) => {
-            let request = Request::from_parts(parts, bytes.into());
-            Uncancellable::run(async { attach_permit(next.run(request).await, permit).await }).await
+        Ok((identity, permit, bytes)) => {
+            let check = CredentialCheck { backend: service.backend.clone(), identity };
+            let rule = check.select_rule(route, &parts.method);
+            let mut request = Request::from_parts(parts, bytes.into());
+            request.extensions_mut().insert(identity.principal);
+            let handler = check.run_handler(rule, next.run(request));
+            Uncancellable::run(async { attach_permit(handler.await, permit).await }).await
         }
         Err(error) => {
             discard_body(&parts, body);
@@ -113,8 +118,8 @@ async fn admit_request(
     route: &str,
     parts: &Parts,
     body: &mut Body,
-) -> Result<(Permit<Principal>, Bytes)> {
-    let &principal = parts.extensions.get::<Principal>().ok_or_else(|| {
+) -> Result<(ClientIdentity, Permit<Principal>, Bytes)> {
+    let &identity = parts.extensions.get::<ClientIdentity>().ok_or_else(|| {
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
@@ -139,10 +144,10 @@ async fn admit_request(
     } else {
         (&pools.read, 1)
     };
-    let permit = pool.try_acquire(principal, cost).ok_or_else(|| {
+    let permit = pool.try_acquire(identity.principal, cost).ok_or_else(|| {
         Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
     })?;
-    Ok((permit, read_body(body, limit).await?))
+    Ok((identity, permit, read_body(body, limit).await?))
 }
 
 async fn read_body(body: &mut Body, limit: usize) -> Result<Bytes> {

@@ -3,7 +3,8 @@
 //! A request passes through these modules in order:
 //!
 //! 1. `listener` terminates TLS and identifies the client certificate.
-//! 2. `guard` bounds the body size and, through `admission`, the work in flight.
+//! 2. `guard` bounds the body size and, through `admission`, the work in flight. `credentials`
+//!    refuses a certificate that is revoked or unrecorded.
 //! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
 //!    it to ledger types (`validate`).
 //! 4. The backend answers, and `render` converts the answer to a JSON document.
@@ -15,6 +16,7 @@ mod access;
 mod activity;
 mod admission;
 mod backend;
+mod credentials;
 mod decode;
 mod error;
 mod guard;
@@ -27,4 +29,4 @@ mod service;
 mod validate;
 
 pub use backend::{Backend, Reply};
-pub use listener::{Identify, ServeOptions, create_router, serve};
+pub use listener::{Identify, ServeOptions, create_router, serve, serve_until};

@@ -1,6 +1,6 @@
 //! Accepts connections, terminates TLS and identifies the client.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::service::{Service as _, service_fn};
@@ -12,14 +12,16 @@ use hyper_util::{
 use rustls::pki_types::CertificateDer;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use zledger_types::{CredentialId, Genesis, Principal};
+use zledger_types::{ClientIdentity, Genesis, Principal};
 
-use crate::{Backend, admission::FairPool, guard, routes, service::Service};
+use crate::{
+    Backend, admission::FairPool, credentials::CredentialCheck, guard, routes, service::Service,
+};
 
 const MAX_CONNECTIONS: usize = 8192;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
@@ -27,8 +29,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Maps a client certificate that TLS has verified to its principal.
-pub type Identify = Arc<dyn Fn(&CertificateDer) -> Option<Principal> + Send + Sync>;
+/// Maps a client certificate that TLS has verified to its identity.
+pub type Identify = Arc<dyn Fn(&CertificateDer) -> Option<ClientIdentity> + Send + Sync>;
 
 /// The configuration of [`serve`].
 pub struct ServeOptions {
@@ -44,17 +46,42 @@ pub struct ServeOptions {
 
 /// Serves the API on `listener`. It never returns; dropping the future closes every connection.
 pub async fn serve(listener: TcpListener, options: ServeOptions, backend: Arc<impl Backend>) {
+    serve_until(listener, options, backend, std::future::pending()).await;
+}
+
+/// Like [`serve`]. After `stop`, it accepts no request, and returns when all are answered.
+pub async fn serve_until(
+    listener: TcpListener,
+    options: ServeOptions,
+    backend: Arc<impl Backend>,
+    stop: impl Future<Output = ()>,
+) {
     let ServeOptions { mut tls, identify, genesis, api_urls } = options;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = Arc::new(Acceptor {
         tls: TlsAcceptor::from(Arc::new(tls)),
         identify,
         http: configure_http(),
-        router: create_router(backend, genesis, api_urls),
+        router: create_router(backend.clone(), genesis, api_urls),
+        backend,
+        is_stopping: watch::Sender::new(false),
         connections: FairPool::new(MAX_CONNECTIONS),
     });
-    let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut tasks = JoinSet::new();
+    tokio::select! {
+        () = accept_connections(listener, &acceptor, &mut tasks) => {}
+        () = stop => {}
+    }
+    acceptor.is_stopping.send_replace(true);
+    while tasks.join_next().await.is_some() {}
+}
+
+async fn accept_connections<B: Backend>(
+    listener: TcpListener,
+    acceptor: &Arc<Acceptor<B>>,
+    tasks: &mut JoinSet<()>,
+) {
+    let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     loop {
         let handshake = handshakes.clone().acquire_owned().await.expect("never closed");
         match listener.accept().await {
@@ -75,8 +102,7 @@ pub async fn serve(listener: TcpListener, options: ServeOptions, backend: Arc<im
     }
 }
 
-/// Returns the API without its transport. A request must have a [`Principal`] and a
-/// [`CredentialId`] as extensions.
+/// Returns the API without its transport. A request must have a [`ClientIdentity`] as an extension.
 pub fn create_router(
     backend: Arc<impl Backend>,
     genesis: Arc<Genesis>,
@@ -85,7 +111,9 @@ pub fn create_router(
     routes::build_router(Arc::new(Service::new(backend, genesis, api_urls)))
 }
 
-struct Acceptor {
+struct Acceptor<B> {
+    backend: Arc<B>,
+    is_stopping: watch::Sender<bool>,
     tls: TlsAcceptor,
     identify: Identify,
     http: Builder<TokioExecutor>,
@@ -93,7 +121,7 @@ struct Acceptor {
     connections: Arc<FairPool<Option<Principal>>>,
 }
 
-impl Acceptor {
+impl<B: Backend> Acceptor<B> {
     async fn serve_connection(
         &self,
         stream: TcpStream,
@@ -103,25 +131,33 @@ impl Acceptor {
         let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream)).await??;
         drop(handshake);
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let principal = certificate.and_then(|certificate| (self.identify)(certificate));
-        let credential = certificate.and_then(read_credential_id);
-        let permit = self.connections.try_acquire(principal, 1);
+        let identity = certificate.and_then(|certificate| (self.identify)(certificate));
+        let check =
+            identity.map(|identity| CredentialCheck { backend: self.backend.clone(), identity });
+        // A revoked credential may connect to learn the cause, but not from its role's share.
+        let check = check.filter(|check| !check.is_revoked());
+        let permit =
+            self.connections.try_acquire(check.as_ref().map(|it| it.identity.principal), 1);
         let _permit = permit.ok_or("the credential has too many open connections")?;
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request| {
-            if let Some((principal, credential)) = principal.zip(credential) {
-                request.extensions_mut().insert(principal);
-                request.extensions_mut().insert(credential);
+            if let Some(identity) = identity {
+                request.extensions_mut().insert(identity);
             }
             router.call(request)
         });
-        self.http.serve_connection(TokioIo::new(stream), service).await
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let mut is_stopping = self.is_stopping.subscribe();
+        tokio::select! {
+            result = &mut connection => return result,
+            Some(()) = async { Some(check?.wait_until_invalid().await) } => {
+                return Err("the credential expired or was revoked".into());
+            }
+            _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
     }
-}
-
-fn read_credential_id(certificate: &CertificateDer) -> Option<CredentialId> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    Some(CredentialId::from_public_key(&certificate.subject_public_key_info()))
 }
 
 fn configure_http() -> Builder<TokioExecutor> {

@@ -7,8 +7,8 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, checkpoints, feed, monitoring, reconciliation, statements, supply,
-    transfers,
+    accounts, admin, audit, checkpoints, credentials, feed, monitoring, reconciliation, statements,
+    supply, transfers,
 };
 
 #[derive(OpenApi)]
@@ -48,6 +48,7 @@ use crate::routes::{
         audit::export_blocks,
         admin::send_command,
         admin::get_settings,
+        credentials::list_credentials,
         monitoring::get_status,
         monitoring::get_metrics,
         monitoring::check_health,

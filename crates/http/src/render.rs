@@ -365,5 +365,8 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::AccountNotEmpty => api::Reason::AccountNotEmpty,
         Reason::SupplyCapExceeded => api::Reason::SupplyCapExceeded,
         Reason::InvalidCommand => api::Reason::InvalidCommand,
+        Reason::CredentialRevoked => api::Reason::CredentialRevoked,
+        Reason::SelfRevocation => api::Reason::SelfRevocation,
+        Reason::RoleMismatch => api::Reason::RoleMismatch,
     }
 }

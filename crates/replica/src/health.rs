@@ -71,6 +71,8 @@ pub struct Health {
     store_lock: Mutex<()>,
     /// The kind and the message of the first failure that ends this incarnation.
     failure: OnceLock<(io::ErrorKind, String)>,
+    /// Whether the process is about to end, and so must not lead.
+    pub(crate) is_stopping: AtomicBool,
     min_available_bytes: u64,
     available_bytes: AtomicU64,
     pub(crate) scrub_pass_count: AtomicU64,
@@ -92,6 +94,7 @@ impl Health {
             disk: config.disk.clone(),
             identity: Mutex::new(stored.unwrap_or_else(|| create_lost_identity(config))),
             store_lock: Mutex::default(),
+            is_stopping: false.into(),
             failure: OnceLock::new(),
             min_available_bytes: config.settings.min_available_bytes,
             available_bytes: disk.get_available_bytes()?.into(),

@@ -11,9 +11,13 @@ mod marker;
 mod peers;
 mod ports;
 mod queue;
+mod shutdown;
 mod threads;
 mod wan;
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +35,11 @@ pub use crate::attestation::attest_disk;
 pub use crate::backend::ServiceBackend;
 pub use crate::host::HostMonitor;
 use crate::marker::MarkerFile;
+pub use crate::marker::get_marker_path;
 use crate::peers::PeerNetwork;
 pub use crate::peers::read_frame;
 use crate::ports::ServerPorts;
+use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::Failure;
 
 /// Bounds the rate of restarts if a failure repeats.
@@ -46,7 +52,7 @@ const MAX_RESTART_DELAY_COUNT: u32 = 100;
 /// Why [`run_replica`] returned. Its threads keep running until the process ends or is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
-    /// SIGINT or SIGTERM.
+    /// SIGINT or SIGTERM, after a graceful shutdown.
     Signal,
     /// The caller must replace the process with a new one, which recovers from a storage failure.
     Restart,
@@ -58,7 +64,8 @@ pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Re
     let directory = &config.data_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
     zledger_replica::format_directory(&open_disk(config)?, &signer, origin, rand::random())
-        .with_context(|| format!("cannot format {directory:?}"))
+        .with_context(|| format!("cannot format {directory:?}"))?;
+    restrict_directory(directory)
 }
 
 /// Runs the replica of `config` until a signal or a failure. A failure from which no restart
@@ -113,6 +120,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
             return runtime.block_on(prepare_restart((recovery, error), &*disk));
         }
     };
+    restrict_directory(&config.data_directory)?;
     let peer_listener = std::net::TcpListener::bind(config.peer_address)
         .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
     let (service, mut failures) =
@@ -133,20 +141,23 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         let listener = (TcpListener::bind(config.api_address).await)
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
         let mut terminate = signal(SignalKind::terminate())?;
-        tokio::spawn(zledger_http::serve(
-            listener,
-            options,
-            Arc::new(ServiceBackend(service, host)),
-        ));
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let (stop, stopped) = tokio::sync::oneshot::channel();
+        let backend = Arc::new(ServiceBackend(service.clone(), host));
+        let server =
+            zledger_http::serve_until(listener, options, backend, async { _ = stopped.await });
+        let api = ApiServer { task: tokio::spawn(server), stop };
         tracing::info!(%config.api_address, "serving");
         let wait_for_failure = async {
             prepare_restart(failures.recv().await.context("every thread ended")?, &*disk).await
         };
         tokio::select! {
-            result = wait_for_failure => result,
-            _ = terminate.recv() => Ok(Exit::Signal),
-            interrupt = tokio::signal::ctrl_c() => Ok(interrupt.map(|()| Exit::Signal)?),
+            result = wait_for_failure => return result,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
         }
+        shut_down(&service, api, config.peers.len() > 1).await;
+        Ok(Exit::Signal)
     });
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
@@ -169,11 +180,21 @@ async fn prepare_restart((recovery, error): Failure, disk: &dyn Disk) -> anyhow:
     Ok(Exit::Restart)
 }
 
+/// Keeps other users out of a directory that is known to be a replica's. It holds every payment.
+fn restrict_directory(directory: &Path) -> anyhow::Result<()> {
+    if fs::metadata(directory)?.permissions().mode() & 0o077 != 0 {
+        fs::set_permissions(directory, Permissions::from_mode(0o700))
+            .with_context(|| format!("other users can access {directory:?}; run chmod 700"))?;
+    }
+    Ok(())
+}
+
 fn open_disk(config: &ServerConfig) -> anyhow::Result<Arc<dyn Disk>> {
     Ok(Arc::new(FileSystemDisk::new(&config.data_directory)?))
 }
 
-fn load_identity(config: &ServerConfig) -> anyhow::Result<(Arc<Genesis>, Arc<Signer>)> {
+/// Reads the trust root and the signing key of `config`, and checks that they match.
+pub fn load_identity(config: &ServerConfig) -> anyhow::Result<(Arc<Genesis>, Arc<Signer>)> {
     let (genesis, key) = (config.load_trust_root()?, config.load_signing_key()?);
     let (name, replica) = (&config.region, config.replica);
     let region = genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;

@@ -3,10 +3,15 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use zledger_types::Signer;
+
+/// Returns the path of the marker of `signer`'s replica in its runtime `directory`.
+pub fn get_marker_path(directory: &Path, signer: &Signer) -> PathBuf {
+    directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica))
+}
 
 /// Holds a length byte and the marker. One small write is atomic when the process is killed.
 pub(crate) struct MarkerFile(File);
@@ -14,8 +19,7 @@ pub(crate) struct MarkerFile(File);
 impl MarkerFile {
     /// Opens or creates the file of `signer`'s replica, and returns the marker in it.
     pub fn open(directory: &Path, signer: &Signer) -> anyhow::Result<(Self, Option<Vec<u8>>)> {
-        let path = directory
-            .join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica));
+        let path = get_marker_path(directory, signer);
         let mut contents = Vec::new();
         let file = fs::create_dir_all(directory)
             .and_then(|()| {

@@ -27,7 +27,7 @@ const MAX_MESSAGE_BYTES: u64 = 16 << 20;
 /// The size of `sun_path` on macOS, less its terminator. Linux allows 4 bytes more.
 const MAX_SOCKET_PATH_BYTES: usize = 103;
 
-/// An operation on one replica's process. [`Controller`](crate::Controller) has a method for each.
+/// An operation on one replica's process. [`Controller`](crate::Controller) applies it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaAction {
@@ -47,6 +47,8 @@ pub enum ReplicaAction {
     RestoreDisk,
     /// Flip stored bits, without a restart.
     CorruptDisk,
+    /// SIGTERM, after which the process must exit with status 0.
+    Stop,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -73,6 +73,7 @@ impl ReplicaProcess {
         self.refresh_state()?;
         match action {
             ReplicaAction::Kill => self.kill().await,
+            ReplicaAction::Stop => self.stop().await,
             ReplicaAction::Pause => self.pause().await,
             ReplicaAction::Resume => self.resume(),
             ReplicaAction::Restart => self.restart().await,
@@ -127,6 +128,16 @@ impl ReplicaProcess {
             child.send_signal(Signal::KILL)?;
             child.wait_for_exit().await?;
         }
+        Ok(())
+    }
+
+    async fn stop(&mut self) -> Result<()> {
+        self.resume()?;
+        let mut child = self.child.take().expect("a process that was resumed exists");
+        self.state = ProcessState::Killed;
+        child.send_signal(Signal::TERM)?;
+        let status = child.wait_for_exit().await?;
+        ensure!(status.success(), "replica {} stopped with {status}", self.name);
         Ok(())
     }
 

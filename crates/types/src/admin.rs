@@ -5,32 +5,14 @@
 //! records its own commands, so a region that is cut off can still be administered.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use crate::{Genesis, Hash, LinkSettings, Reason, RegionId, TransferId};
-
-/// Identifies a client credential: the SHA-256 hash of its DER-encoded SubjectPublicKeyInfo.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct CredentialId(pub [u8; 32]);
-
-impl CredentialId {
-    /// Hashes a DER-encoded SubjectPublicKeyInfo.
-    pub fn from_public_key(public_key_info: &[u8]) -> Self {
-        Self(Sha256::digest(public_key_info).into())
-    }
-}
-
-impl fmt::Display for CredentialId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Hash(self.0).fmt(formatter)
-    }
-}
+use crate::{
+    CredentialId, Credentials, Genesis, IssuedCredential, LinkSettings, Reason, RegionId,
+    TransferId,
+};
 
 /// An operator's command to one region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,15 +41,34 @@ pub enum AdminAction {
     },
     /// Removes the limit for the sending region, or for each of them.
     ResumeDrain(Option<RegionId>),
+    /// Makes a certificate that the authority has signed valid.
+    IssueCredential {
+        /// Its key.
+        credential: CredentialId,
+        /// What is recorded about it.
+        record: IssuedCredential,
+        /// A credential of the same role that is revoked in the same step.
+        replaces: Option<CredentialId>,
+    },
+    /// Makes a credential invalid forever.
+    RevokeCredential(CredentialId),
 }
 
 impl AdminAction {
+    /// Returns whether the action revokes a credential.
+    pub fn is_revocation(&self) -> bool {
+        matches!(self, Self::RevokeCredential(_) | Self::IssueCredential { replaces: Some(_), .. })
+    }
+
     /// Returns the name that the API publishes.
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::SetLinkSettings(_) => "set_link_settings",
             Self::LimitDrain { .. } => "limit_drain",
             Self::ResumeDrain(_) => "resume_drain",
+            Self::IssueCredential { replaces: None, .. } => "issue_credential",
+            Self::IssueCredential { .. } => "rotate_credential",
+            Self::RevokeCredential(_) => "revoke_credential",
         }
     }
 }
@@ -98,6 +99,8 @@ pub struct Administration {
     pub link: Option<LinkSettings>,
     /// By sending region. Use [`Self::get_drain_limit`], which omits the expired ones.
     pub drain_limits: BTreeMap<RegionId, DrainLimit>,
+    /// The client credentials that were issued or revoked.
+    pub credentials: Credentials,
 }
 
 /// The block in which a command is executed.
@@ -126,6 +129,10 @@ impl Administration {
     /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
     /// does not panic on any input.
     pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
+        require(
+            !self.credentials.revoked.contains_key(&request.operator),
+            Reason::CredentialRevoked,
+        )?;
         let mut next = Self { changed_height: context.height, ..self.clone() };
         match &request.action {
             AdminAction::SetLinkSettings(settings) => {
@@ -142,6 +149,17 @@ impl Administration {
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
                 next.drain_limits.retain(|peer, _| !sources.contains(peer));
+            }
+            AdminAction::IssueCredential { credential, record, replaces } => {
+                next.credentials.issue(*credential, record)?;
+                if let Some(predecessor) = *replaces {
+                    require(predecessor != *credential, Reason::InvalidCommand)?;
+                    next.credentials.check_principal(predecessor, record.principal)?;
+                    next.credentials.revoke(predecessor, request.operator, context.height)?;
+                }
+            }
+            AdminAction::RevokeCredential(credential) => {
+                next.credentials.revoke(*credential, request.operator, context.height)?;
             }
         }
         Ok(next)
@@ -164,6 +182,6 @@ pub struct RegionSettings {
     pub time_ms: u64,
 }
 
-fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
+pub(crate) fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
     condition.then_some(()).ok_or(reason)
 }

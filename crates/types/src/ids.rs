@@ -164,7 +164,7 @@ pub struct Position {
 }
 
 /// The authenticated sender of an API request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Principal {
     /// Opens, debits and reads its own accounts.
     Bank(BankId),

@@ -15,6 +15,7 @@ mod bank_flows;
 mod block;
 mod channel;
 mod checkpoint;
+mod credential;
 mod disk;
 pub mod encoding;
 mod event;
@@ -41,6 +42,7 @@ pub use bank_flows::*;
 pub use block::*;
 pub use channel::*;
 pub use checkpoint::*;
+pub use credential::*;
 pub use disk::{
     DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
     StorageStatus,

@@ -195,6 +195,12 @@ pub enum Reason {
     SupplyCapExceeded,
     /// An administration command has a value that is out of range.
     InvalidCommand,
+    /// The command's sender, or the credential to issue, is revoked.
+    CredentialRevoked,
+    /// The command would revoke the credential that sent it.
+    SelfRevocation,
+    /// The credential, or the one that it replaces, is recorded with another role.
+    RoleMismatch,
 }
 
 impl Reason {
@@ -210,6 +216,9 @@ impl Reason {
             Self::AccountNotEmpty => "account_not_empty",
             Self::SupplyCapExceeded => "supply_cap_exceeded",
             Self::InvalidCommand => "invalid_command",
+            Self::CredentialRevoked => "credential_revoked",
+            Self::SelfRevocation => "self_revocation",
+            Self::RoleMismatch => "role_mismatch",
         }
     }
 }

@@ -4,6 +4,7 @@
 //! [`AdminAction`]: zledger_client::api::AdminAction
 
 mod administrator;
+mod credential;
 mod drain;
 mod link;
 mod show;
@@ -39,6 +40,9 @@ enum Command {
     /// Slow, pause or resume the crediting of transfers from other regions
     #[command(subcommand)]
     Drain(drain::Command),
+    /// Issue, rotate, revoke and list client credentials
+    #[command(subcommand)]
+    Credential(credential::Command),
 }
 
 /// Runs `zledger admin`.
@@ -50,6 +54,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Show => show::run(&connect()?).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
+            Command::Credential(command) => credential::run(&connect()?, command).await,
         }
     })
 }

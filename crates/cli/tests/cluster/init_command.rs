@@ -9,7 +9,7 @@ use std::process::Output;
 use tokio::process::{Child, Command};
 use zledger_config::ClusterFile;
 
-use crate::support::{BINARY, Ledger, reserve_processes};
+use crate::support::{BINARY, Ledger, reserve_processes, run_command};
 
 /// Returns the example in the documentation.
 fn get_example() -> &'static str {
@@ -37,6 +37,20 @@ fn claim_ports(count: u16) -> (u16, TcpListener) {
     (9100..10_000).step_by(usize::from(count) + 1).find_map(try_claim).unwrap()
 }
 
+/// Returns the example with loopback addresses and directories under `root`, and its ports' claim.
+pub fn adapt_example(root: &Path) -> (String, TcpListener) {
+    let mut deployment = get_example()
+        .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
+        .replace("/run/zledger", root.join("run").to_str().unwrap());
+    let (first_port, claim) = claim_ports(12);
+    let hosts = get_example().split('"').filter(|text| text.ends_with(":7100"));
+    for (host, port) in hosts.zip((first_port..).step_by(2)) {
+        deployment = deployment.replace(host, &format!("127.0.0.1:{port}"));
+    }
+    assert_eq!(deployment.matches("127.0.0.1:").count(), 6);
+    (deployment, claim)
+}
+
 async fn start_replica(directory: &Path) -> Child {
     let build_command = || {
         let mut command = Command::new(BINARY);
@@ -52,15 +66,7 @@ async fn start_replica(directory: &Path) -> Child {
 async fn documented_example_settles_a_cross_region_transfer() {
     let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
     let root = directory.path();
-    let mut deployment = get_example()
-        .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
-        .replace("/run/zledger", root.join("run").to_str().unwrap());
-    let (first_port, _claim) = claim_ports(12);
-    let hosts = get_example().split('"').filter(|text| text.ends_with(":7100"));
-    for (host, port) in hosts.zip((first_port..).step_by(2)) {
-        deployment = deployment.replace(host, &format!("127.0.0.1:{port}"));
-    }
-    assert_eq!(deployment.matches("127.0.0.1:").count(), 6);
+    let (deployment, _claim) = adapt_example(root);
     assert!(run_init(root, &deployment).await.status.success());
 
     // Each replica's directory must work away from the rest of the output.
@@ -105,6 +111,32 @@ async fn invalid_deployment_names_the_cause_and_writes_nothing() {
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && message.contains(expected_message), "{message}");
         assert!(!directory.path().join("ledger").exists());
+    }
+}
+
+#[tokio::test]
+async fn missing_repeated_or_client_request_is_refused_and_writes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    fs::write(root.join("deployment.toml"), get_example()).unwrap();
+    for identity in ["--replica sg-0", "--client auditor"] {
+        assert!(
+            run_command(root, &format!("certificate request {identity}")).await.status.success()
+        );
+    }
+    for (substitute, expected_message) in [
+        (None, "sg-1.csr: No such file"),
+        (Some("sg-0.csr"), "has the same signing key"),
+        (Some("auditor.csr"), "has no signing key"),
+        (Some("deployment.toml"), "no valid certificate signing request"),
+    ] {
+        if let Some(name) = substitute {
+            fs::copy(root.join(name), root.join("sg-1.csr")).unwrap();
+        }
+        let output = run_command(root, "init deployment.toml --requests . --output ledger").await;
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected_message), "{message}");
+        assert!(!root.join("ledger").exists());
     }
 }
 

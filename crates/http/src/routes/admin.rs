@@ -4,14 +4,16 @@ use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use zledger_api::{self as api, Outcome};
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, DrainLimit, LinkSettings, RegionId, RegionSettings,
+    AdminAction, AdminRequest, ClientIdentity, DrainLimit, LinkSettings, RegionId, RegionSettings,
     Request,
 };
 
+use super::credentials::{parse_credential_id, validate_issuance};
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
+    credentials::CredentialCheck,
     decode::{Query, decode_json},
     error::{Error, Result},
     render::{Renderer, convert_time, encode_json},
@@ -44,13 +46,20 @@ macro_rules! convert_link_settings {
 pub(crate) async fn send_command<B: Backend>(
     State(service): Shared<B>,
     Extension(principal): Caller,
-    Extension(operator): Extension<CredentialId>,
+    Extension(identity): Extension<ClientIdentity>,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
     check_role(principal, Operation::Administer)?;
     let api::AdminRequest { id, action } = decode_json(&body)?;
     let action = validate_action(&service.create_validator(principal), action)?;
+    let operator = identity.credential;
+    // The first operator, or the successor of a lost one, has nobody else to record it.
+    if !matches!(action, AdminAction::IssueCredential { credential, .. } if credential == operator)
+    {
+        CredentialCheck { backend: service.backend.clone(), identity }.require_active().await?;
+    }
+    tracing::info!(%id, %operator, action = action.get_name(), "received an administration command");
     let request = AdminRequest { id: id.into(), operator, action };
     service.submit_request(id, Request::Administer(Box::new(request))).await
 }
@@ -90,6 +99,20 @@ fn validate_action(validator: &Validator, action: api::AdminAction) -> Result<Ad
         }
         api::AdminAction::ResumeDrain { source } => {
             Ok(AdminAction::ResumeDrain(parse_source(validator, source)?))
+        }
+        api::AdminAction::IssueCredential {
+            credential,
+            principal,
+            holder,
+            expires_at,
+            replaces,
+        } => Ok(AdminAction::IssueCredential {
+            credential: parse_credential_id("credential", &credential)?,
+            record: validate_issuance(&principal, holder, expires_at)?,
+            replaces: replaces.map(|id| parse_credential_id("replaces", &id)).transpose()?,
+        }),
+        api::AdminAction::RevokeCredential { credential } => {
+            Ok(AdminAction::RevokeCredential(parse_credential_id("credential", &credential)?))
         }
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod accounts;
 pub(crate) mod admin;
 pub(crate) mod audit;
 pub(crate) mod checkpoints;
+pub(crate) mod credentials;
 pub(crate) mod feed;
 pub(crate) mod monitoring;
 pub(crate) mod reconciliation;
@@ -69,6 +70,7 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/audit/checkpoints", get(audit::export_checkpoints))
         .route("/v1/audit/blocks", get(audit::export_blocks))
         .route("/v1/admin/commands", post(admin::send_command))
+        .route("/v1/admin/credentials", get(credentials::list_credentials))
         .route("/v1/admin/settings", get(admin::get_settings))
         .route("/v1/status", get(monitoring::get_status))
         .route("/metrics", get(monitoring::get_metrics))

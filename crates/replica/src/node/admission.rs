@@ -55,11 +55,17 @@ impl RecentKeys {
         next
     }
 
+    /// Makes every submission repeat its lookup until its replica has executed `height`.
+    pub fn raise_floor(&mut self, height: u64) {
+        self.floor_height = self.floor_height.max(height);
+    }
+
     /// Forgets the oldest keys, which raises the floor. Called only between submissions.
     pub fn evict(&mut self) {
         let excess_count = self.generations.len().saturating_sub(MAX_GENERATION_COUNT);
-        if let Some(newest) = self.generations.drain(..excess_count).next_back() {
-            self.floor_height = newest.last_height;
+        let newest = self.generations.drain(..excess_count).next_back();
+        if let Some(newest) = newest {
+            self.raise_floor(newest.last_height);
         }
     }
 }

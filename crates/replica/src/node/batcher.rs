@@ -185,6 +185,10 @@ impl Batcher {
             let key = request.get_key();
             let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
             if position == next {
+                // A replica that has not executed a revocation may still accept the credential.
+                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
+                    self.keys.raise_floor(height);
+                }
                 block.requests.push(request);
             }
             position

@@ -1,6 +1,7 @@
 //! The node's reactions to the condition of its disk.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use zledger_consensus::{DiskOrigin, Status};
 use zledger_types::{Command, Control, DiskAttestation};
@@ -31,6 +32,9 @@ impl Node {
         health.check_running()?;
         if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
             health.update(|identity| identity.origin = DiskOrigin::Existing)?;
+        }
+        if status.is_leader && health.is_stopping.load(Ordering::Relaxed) {
+            self.consensus.transfer_leadership();
         }
         let now_us = ports.now().monotonic_us;
         if self.disk.detector.observe(&status, now_us) {

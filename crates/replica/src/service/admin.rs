@@ -1,6 +1,7 @@
 //! Reads of the settings that administration commands change. The commands are ordinary writes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use zledger_types::{Administration, RegionSettings, ServiceError};
 
@@ -11,6 +12,11 @@ impl<P: Ports> Service<P> {
     /// Returns the replicated settings as far as this replica has executed, without waiting.
     pub fn get_administration(&self) -> Arc<Administration> {
         self.context.history.get_view().administration.clone()
+    }
+
+    /// Makes the replica hand over the leadership from now on, whenever it has it.
+    pub fn begin_shutdown(&self) {
+        self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
 
     /// Reads the region's settings, linearizably.

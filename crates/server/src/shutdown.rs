@@ -1,0 +1,46 @@
+//! A graceful shutdown. It only saves time: everything that was acknowledged is already durable.
+
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use zledger_replica::Service;
+
+use crate::ports::ServerPorts;
+
+/// A leader without a current follower has no successor, and stops after this time.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Longer than a request waits for its region. Only streams and long polls are cut off.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The task that serves the API, and the signal that makes it finish its requests and end.
+pub(crate) struct ApiServer {
+    pub task: JoinHandle<()>,
+    pub stop: oneshot::Sender<()>,
+}
+
+/// Hands over the leadership first, so that requests in flight complete at the successor, and their
+/// replies name it.
+pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer, has_peers: bool) {
+    let status = service.get_status();
+    tracing::info!(status.leader, "stopping");
+    service.begin_shutdown();
+    if has_peers && status.leader == Some(status.replica) {
+        let handover = async {
+            while service.get_leader().is_none_or(|leader| leader == status.replica) {
+                sleep(HANDOVER_POLL_INTERVAL).await;
+            }
+        };
+        match timeout(HANDOVER_TIMEOUT, handover).await {
+            Ok(()) => tracing::info!(leader = service.get_leader(), "handed over the leadership"),
+            Err(_) => tracing::warn!(?HANDOVER_TIMEOUT, "no replica took over the leadership"),
+        }
+    }
+    _ = api.stop.send(());
+    match timeout(DRAIN_TIMEOUT, api.task).await {
+        Ok(_) => tracing::info!("finished all requests"),
+        Err(_) => tracing::warn!(?DRAIN_TIMEOUT, "closing connections that are still in use"),
+    }
+}
