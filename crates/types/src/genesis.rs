@@ -77,14 +77,23 @@ impl Genesis {
         self.region_ids().find(|region| self.regions[region.index()].name == name)
     }
 
-    /// Returns whether `bank` is a member.
+    /// Returns whether `bank` is a founding member. A [`Directory`](crate::Directory) has them all.
     pub fn has_bank(&self, bank: BankId) -> bool {
         self.banks.contains(&bank)
     }
 
-    /// Parses `REGION:BANK:NUMBER`. Numbers have no sign or leading zero, so that one account has
-    /// one spelling.
+    /// Parses `REGION:BANK:NUMBER` for a founding bank. Numbers have no sign or leading zero, so
+    /// that one account has one spelling.
     pub fn parse_account_id(&self, text: &str) -> Result<AccountId, AccountIdError> {
+        self.parse_account_id_with(text, |bank| self.has_bank(bank))
+    }
+
+    /// Like [`Self::parse_account_id`], for any bank for which `is_member` holds.
+    pub fn parse_account_id_with(
+        &self,
+        text: &str,
+        is_member: impl FnOnce(BankId) -> bool,
+    ) -> Result<AccountId, AccountIdError> {
         let parse_number = |part: &str| {
             let is_canonical = part == "0" || part.starts_with(|first| matches!(first, '1'..='9'));
             part.parse::<u64>().ok().filter(|_| is_canonical).ok_or(AccountIdError::Malformed)
@@ -93,7 +102,7 @@ impl Genesis {
         let (bank, number) = rest.split_once(':').ok_or(AccountIdError::Malformed)?;
         let region = self.find_region(region).ok_or(AccountIdError::UnknownRegion)?;
         let bank = u16::try_from(parse_number(bank)?).ok().map(BankId);
-        let bank = bank.filter(|bank| self.has_bank(*bank)).ok_or(AccountIdError::UnknownBank)?;
+        let bank = bank.filter(|&bank| is_member(bank)).ok_or(AccountIdError::UnknownBank)?;
         AccountId::new(region, bank, parse_number(number)?).ok_or(AccountIdError::Malformed)
     }
 

@@ -16,6 +16,7 @@ mod block;
 mod channel;
 mod checkpoint;
 mod credential;
+mod directory;
 mod disk;
 pub mod encoding;
 mod event;
@@ -43,6 +44,7 @@ pub use block::*;
 pub use channel::*;
 pub use checkpoint::*;
 pub use credential::*;
+pub use directory::*;
 pub use disk::{
     DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
     StorageStatus,

@@ -1,0 +1,60 @@
+//! Writes a document piece by piece into a buffer that the caller can drain at any point.
+
+use quick_xml::escape::partial_escape;
+
+use super::is_xml_character;
+
+const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+
+/// A writer whose `path` parameters are constant element names separated by `/`.
+pub(crate) struct XmlWriter<'a>(pub &'a mut Vec<u8>);
+
+impl XmlWriter<'_> {
+    /// Opens `Document` in the namespace of `message_name`, such as `pacs.002.001.10`.
+    pub fn open_document(&mut self, message_name: &str) {
+        let declaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+        self.append([declaration, "<Document xmlns=\"", NAMESPACE_PREFIX, message_name, "\">"]);
+    }
+
+    pub fn open(&mut self, path: &str) {
+        path.split('/').for_each(|name| self.append(["<", name, ">"]));
+    }
+
+    /// Closes what [`Self::open`] opened with the same `path`.
+    pub fn close(&mut self, path: &str) {
+        path.rsplit('/').for_each(|name| self.append(["</", name, ">"]));
+    }
+
+    pub fn end_line(&mut self) {
+        self.0.push(b'\n');
+    }
+
+    /// Writes the elements of `path` around whatever `write_content` writes.
+    pub fn write_element(&mut self, path: &str, write_content: impl FnOnce(&mut Self)) {
+        self.open(path);
+        write_content(self);
+        self.close(path);
+    }
+
+    /// Writes the elements of `path` around `text`, with U+FFFD for what XML cannot represent.
+    pub fn write_text(&mut self, path: &str, text: &str) {
+        self.write_element(path, |writer| {
+            for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
+                writer.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
+            }
+        });
+    }
+
+    pub fn write_optional_text(&mut self, path: &str, text: Option<&str>) {
+        text.into_iter().for_each(|text| self.write_text(path, text));
+    }
+
+    /// Writes `Amt`. Neither value may need escaping.
+    pub fn write_amount(&mut self, amount: &str, currency: &str) {
+        self.append(["<Amt Ccy=\"", currency, "\">", amount, "</Amt>"]);
+    }
+
+    fn append<const COUNT: usize>(&mut self, parts: [&str; COUNT]) {
+        parts.into_iter().for_each(|part| self.0.extend_from_slice(part.as_bytes()));
+    }
+}
