@@ -124,6 +124,27 @@ type adminAction struct {
 		Replaces    *[32]byte
 	}
 	RevokeCredential *[32]byte
+	ChangeDirectory  *[]directoryChange
+}
+
+type directoryChange struct {
+	enum
+	AddBank *struct {
+		Bank       uint16
+		HomeRegion region
+	}
+	AddIdentifier, RemoveIdentifier *struct {
+		Bank       uint16
+		Identifier string
+	}
+	SetSettlementAccount *struct {
+		Account  account
+		Currency currency
+	}
+	RemoveSettlementAccount *struct {
+		Bank     uint16
+		Currency currency
+	}
 }
 
 type transfer struct {
@@ -386,7 +407,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= 7 }
+func (r reason) isInRange() bool    { return r <= 14 }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }

@@ -163,6 +163,9 @@ pub enum StatementFormat {
     Ndjson,
     /// The whole statement, streamed as RFC 4180 CSV.
     Csv,
+    /// The whole statement, streamed as ISO 20022 camt.053.001.08.
+    #[serde(alias = "camt.053")]
+    Camt053,
 }
 
 /// Renders one statement as a stream of bytes.

@@ -59,6 +59,12 @@ pub enum AdminAction {
         /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
         credential: String,
     },
+    /// Changes the bank directory, in all of these ways or in none.
+    ChangeDirectory {
+        /// The changes, in order.
+        #[schema(min_items = 1)]
+        changes: Vec<crate::DirectoryChange>,
+    },
 }
 
 /// A region's present settings.

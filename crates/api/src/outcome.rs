@@ -75,6 +75,12 @@ pub enum Reason {
     SelfRevocation,
     /// The credential, or the one that it replaces, is recorded with another role.
     RoleMismatch,
+    /// A change of the directory names a bank that is not a member.
+    BankNotFound,
+    /// The BIC or member id belongs to another bank.
+    IdentifierInUse,
+    /// The bank's home region, which holds its settlement accounts, is another one.
+    HomeRegionMismatch,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

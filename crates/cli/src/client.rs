@@ -6,6 +6,7 @@ mod checkpoint_file;
 pub mod console;
 pub mod events;
 mod import;
+pub mod iso20022;
 mod output;
 pub mod reconcile;
 mod statement;
@@ -45,6 +46,24 @@ struct Session {
     credential_name: String,
 }
 
+impl Session {
+    /// The cluster file lists only the founding banks, so the regions are asked about any other.
+    async fn find_home_region(&self, bank: u16) -> Result<String> {
+        let regions = &self.cluster.regions;
+        if let Some((name, _)) = regions.iter().find(|(_, region)| region.banks.contains(&bank)) {
+            return Ok(name.clone());
+        }
+        let lookups = regions.keys().map(|region| {
+            Box::pin(async move {
+                let banks = self.client.get_directory(region).await?.banks;
+                let entry = banks.into_iter().find(|entry| entry.bank == bank);
+                entry.with_context(|| format!("bank {bank} has no home region; pass --region"))
+            })
+        });
+        Ok(futures_util::future::select_ok(lookups).await?.0.home_region.to_string())
+    }
+}
+
 impl Options {
     fn get_cluster_path(&self) -> PathBuf {
         match self.cluster.is_dir() {
@@ -79,6 +98,23 @@ impl Options {
         let bank =
             bank.with_context(|| format!("account id {account:?} is not REGION:BANK:NUMBER"))?;
         self.open_session(&format!("bank-{bank}"))
+    }
+
+    /// Returns the client of the sending `bank`, by default the credential's, and `region`, by
+    /// default that bank's home region.
+    async fn open_sender_route(
+        &self,
+        bank: Option<u16>,
+        region: Option<String>,
+    ) -> Result<(Client, String)> {
+        let bank = bank.or_else(|| self.credential.as_ref()?.strip_prefix("bank-")?.parse().ok());
+        let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
+        let session = self.open_session(&format!("bank-{bank}"))?;
+        let region = match region {
+            Some(region) => region,
+            None => session.find_home_region(bank).await?,
+        };
+        Ok((session.client, region))
     }
 }
 

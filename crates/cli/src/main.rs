@@ -38,6 +38,8 @@ enum Command {
     Transfer(client::transfer::Arguments),
     /// Print a bank's event feed
     Events(client::events::Arguments),
+    /// Send ISO 20022 messages
+    Iso20022(client::iso20022::Arguments),
     /// Show every region and link, and what needs attention
     Status(client::status::Arguments),
     /// Serve a read-only page on loopback with the status, its history and a transfer lookup
@@ -77,6 +79,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Account(arguments) => client::account::run(arguments),
         Command::Transfer(arguments) => client::transfer::run(arguments),
         Command::Events(arguments) => client::events::run(arguments),
+        Command::Iso20022(arguments) => client::iso20022::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Console(arguments) => client::console::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),

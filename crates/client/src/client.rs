@@ -101,6 +101,10 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let (path, is_write) = (parse_path(path.to_owned())?, method != Method::GET);
         let call = Call { method, path, body: body.into(), lane: Lane::Single, is_write };
+        self.execute_call(region, &call).await
+    }
+
+    pub(crate) async fn execute_call(&self, region: &str, call: &Call) -> Result<Bytes, Error> {
         call.execute(self.get_region(region)?, self.timeout, self.retries_enabled).await
     }
 
@@ -109,8 +113,7 @@ impl Client {
         region: &str,
         call: Call,
     ) -> Result<Reply, Error> {
-        let body =
-            call.execute(self.get_region(region)?, self.timeout, self.retries_enabled).await?;
+        let body = self.execute_call(region, &call).await?;
         serde_json::from_slice(&body).map_err(|error| {
             let cause = format!("cannot decode the reply to {}: {error}", call.path);
             if call.is_write { Error::OutcomeUnknown(cause) } else { Error::InvalidReply(cause) }

@@ -32,6 +32,7 @@ mod client;
 mod config;
 mod connection;
 mod error;
+mod iso20022;
 mod operations;
 mod region;
 mod retry;

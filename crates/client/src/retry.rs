@@ -150,7 +150,9 @@ impl Call {
         *request.method_mut() = self.method.clone();
         *request.uri_mut() = Uri::from_parts(parts).expect("all three parts are present");
         if !self.body.is_empty() {
-            let content_type = header::HeaderValue::from_static("application/json");
+            let is_xml = self.path.path() == crate::iso20022::ISO20022_PATH;
+            let content_type = if is_xml { "application/xml" } else { "application/json" };
+            let content_type = header::HeaderValue::from_static(content_type);
             request.headers_mut().insert(header::CONTENT_TYPE, content_type);
         }
         request

@@ -13,6 +13,7 @@ mod documents;
 mod edit;
 mod fixture;
 mod formats;
+mod iso20022;
 mod messages;
 mod storage;
 
@@ -56,6 +57,7 @@ define_targets! {
     receipts => documents::verify_receipts,
     evidence => audit::verify_evidence,
     audit_export => audit::replay_edited_export,
+    iso20022 => iso20022::translate_message,
     scalars => documents::parse_scalars,
 }
 

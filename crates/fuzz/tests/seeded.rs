@@ -55,5 +55,6 @@ define_tests! {
     receipts: 3000,
     evidence: 3000,
     audit_export: 300,
+    iso20022: 30_000,
     scalars: 20_000,
 }

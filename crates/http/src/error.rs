@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use zledger_api::{Problem, ProblemCode};
-use zledger_types::ServiceError;
+use zledger_types::{AccountIdError, ServiceError};
 
 use crate::render::encode_json;
 
@@ -30,6 +30,11 @@ impl Error {
         detail: impl Display,
     ) -> Self {
         Problem::new(code, detail).with_field(field).with_value(value).into()
+    }
+
+    /// Returns whether a validator refused a bank that the replica does not know as a member.
+    pub fn is_unknown_bank(&self) -> bool {
+        self.0.detail == AccountIdError::UnknownBank.to_string()
     }
 
     /// Builds a 400 error about `field`, which has `value`.

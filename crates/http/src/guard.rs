@@ -124,7 +124,7 @@ async fn admit_request(
         Error::new(ProblemCode::Forbidden, detail)
     })?;
     let last_segment = route.rsplit('/').next();
-    let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup"));
+    let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup" | "iso20022"));
     let is_large_read = matches!(last_segment, Some("lookup" | "proof" | "reconciliation"))
         || route.starts_with("/v1/audit/");
     let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };

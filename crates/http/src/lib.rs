@@ -21,6 +21,7 @@ mod decode;
 mod error;
 mod guard;
 mod listener;
+mod members;
 mod metrics;
 mod openapi;
 mod render;

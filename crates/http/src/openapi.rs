@@ -7,8 +7,8 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, checkpoints, credentials, feed, monitoring, reconciliation, statements,
-    supply, transfers,
+    accounts, admin, audit, checkpoints, credentials, directory, feed, iso20022, monitoring,
+    reconciliation, statements, supply, transfers,
 };
 
 #[derive(OpenApi)]
@@ -37,6 +37,8 @@ use crate::routes::{
         transfers::get_proof,
         feed::get_events,
         statements::get_account_statement,
+        iso20022::send_message,
+        directory::get_directory,
         checkpoints::get_latest_checkpoint,
         checkpoints::get_checkpoint,
         reconciliation::get_reconciliation,

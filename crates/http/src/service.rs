@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, ProblemCode};
-use zledger_types::{Genesis, Principal, ReceiptMode, RegionId, ReplicaStatus, Request};
+use zledger_types::{Directory, Genesis, Principal, ReceiptMode, RegionId, ReplicaStatus, Request};
 
 use crate::{
     Backend,
@@ -15,6 +15,7 @@ use crate::{
     decode::decode_json,
     error::{Error, Result},
     guard::Pools,
+    members::Members,
     metrics::Metrics,
     render::{Renderer, encode_json},
     routes::audit::Throttle,
@@ -24,7 +25,7 @@ use crate::{
 /// Work on more items than this leaves the async worker threads.
 const MAX_INLINE_ITEMS: usize = 32;
 /// The size of one transfer in JSON, to estimate the number of items in a body.
-const TYPICAL_ITEM_BYTES: usize = 150;
+pub(crate) const TYPICAL_ITEM_BYTES: usize = 150;
 /// The number of threads that may parse or render batches at once.
 const MAX_BLOCKING_THREADS: usize = 4;
 
@@ -39,6 +40,7 @@ pub(crate) struct Service<B> {
     pub export_throttle: Throttle,
     pub page_queue: PageQueue,
     genesis: Arc<Genesis>,
+    members: Arc<Members>,
     leader_headers: Vec<Option<HeaderValue>>,
     blocking_threads: Arc<Semaphore>,
 }
@@ -57,6 +59,7 @@ impl<B: Backend> Service<B> {
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
             page_queue: PageQueue::new(),
+            members: Arc::new(Members::new(genesis.clone())),
             genesis,
             blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
         }
@@ -72,7 +75,39 @@ impl<B: Backend> Service<B> {
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {
-        Validator { genesis: self.genesis.clone(), region: self.region, principal }
+        let (genesis, members) = (self.genesis.clone(), self.members.clone());
+        Validator { genesis, members, region: self.region, principal }
+    }
+
+    /// Reads the bank directory, linearizably.
+    pub async fn read_directory(&self) -> Result<Arc<Directory>> {
+        let settings = self.backend.read_settings().await?;
+        let directory = settings.administration.get_directory(&self.genesis);
+        self.members.update(&directory);
+        Ok(directory)
+    }
+
+    /// Validates parameters that can name a bank.
+    pub async fn validate<Output>(
+        &self,
+        principal: Principal,
+        validate: impl Fn(&Validator) -> Result<Output>,
+    ) -> Result<Output> {
+        let attempt = || std::future::ready(validate(&self.create_validator(principal)));
+        self.retry_for_new_bank(attempt).await
+    }
+
+    /// Repeats a validation that refused a bank once more, with the current members.
+    async fn retry_for_new_bank<Output, Attempt: Future<Output = Result<Output>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<Output> {
+        match attempt().await {
+            Err(error) if error.is_unknown_bank() => {}
+            result => return result,
+        }
+        self.read_directory().await?;
+        attempt().await
     }
 
     /// Handles a body that holds one write.
@@ -137,11 +172,14 @@ impl<B: Backend> Service<B> {
         &self,
         principal: Principal,
         body: Bytes,
-        validate: impl FnOnce(&Validator, Document) -> Result<Output> + Send + 'static,
+        validate: impl Fn(&Validator, Document) -> Result<Output> + Copy + Send + Sync + 'static,
     ) -> Result<Output> {
-        let validator = self.create_validator(principal);
         let item_count = body.len() / TYPICAL_ITEM_BYTES;
-        self.run_job(item_count, move || validate(&validator, decode_json(&body)?)).await
+        let attempt = || {
+            let (validator, body) = (self.create_validator(principal), body.clone());
+            self.run_job(item_count, move || validate(&validator, decode_json(&body)?))
+        };
+        self.retry_for_new_bank(attempt).await
     }
 
     /// Renders and encodes a document with `item_count` items.

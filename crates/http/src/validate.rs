@@ -6,13 +6,14 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use zledger_api::{self as api, ProblemCode, Uuid};
 use zledger_types::{
-    AccountId, Amount, BankId, BulkIssuance, Currency, Genesis, MAX_BATCH_SIZE,
+    AccountId, AccountIdError, Amount, BankId, BulkIssuance, Currency, Genesis, MAX_BATCH_SIZE,
     MAX_REFERENCE_BYTES, Principal, RegionId, Request, SupplyChange, Transfer,
 };
 
 use crate::{
     access::{can_access_account, format_principal, get_default_sender},
     error::{Error, Result},
+    members::Members,
 };
 
 const _: () = assert!(api::MAX_BATCH_ITEMS == MAX_BATCH_SIZE);
@@ -23,6 +24,7 @@ pub(crate) type ValidateWrite<Document, Id> = fn(&Validator, Document) -> Result
 /// Validates the requests of one principal in one region.
 pub(crate) struct Validator {
     pub genesis: Arc<Genesis>,
+    pub members: Arc<Members>,
     pub region: RegionId,
     pub principal: Principal,
 }
@@ -85,21 +87,25 @@ impl Validator {
     pub fn resolve_sender(&self, bank: Option<u16>) -> Result<BankId> {
         match bank.map(BankId) {
             None => get_default_sender(self.principal),
-            Some(bank) if self.genesis.has_bank(bank) => Ok(bank),
-            Some(bank) => {
-                Err(Error::for_invalid_field("bank", bank, "the ledger has no such bank"))
-            }
+            Some(bank) if self.members.contains(bank) => Ok(bank),
+            Some(bank) => Err(Error::for_invalid_field("bank", bank, AccountIdError::UnknownBank)),
         }
     }
 
     /// Parses the id of an account that the principal may access, in the serving region.
     pub fn parse_local_account(&self, field: &str, text: &str) -> Result<AccountId> {
         let account = self.parse_accessible_account(field, text)?;
-        if account.region() == self.region {
-            return Ok(account);
+        self.check_region(account.region(), field, text).map(|()| account)
+    }
+
+    /// Refuses a request that belongs to `region`, because `field` has the value `text`, unless
+    /// that is the serving region.
+    pub fn check_region(&self, region: RegionId, field: &str, text: &str) -> Result<()> {
+        if region == self.region {
+            return Ok(());
         }
-        let [expected, actual] = [account.region(), self.region]
-            .map(|region| &self.genesis.regions()[region.index()].name);
+        let [expected, actual] =
+            [region, self.region].map(|region| &self.genesis.regions()[region.index()].name);
         let detail = format!("send this request to region {expected}; this replica is in {actual}");
         Err(Error::for_field(ProblemCode::WrongRegion, field, text, detail))
     }
@@ -116,7 +122,7 @@ impl Validator {
     }
 
     fn parse_account(&self, field: &str, text: &str) -> Result<AccountId> {
-        let result = self.genesis.parse_account_id(text);
+        let result = self.genesis.parse_account_id_with(text, |bank| self.members.contains(bank));
         result.map_err(|error| Error::for_invalid_field(field, text, error))
     }
 
@@ -154,7 +160,7 @@ pub(crate) fn validate_list<Item, Output>(
     Ok(outputs)
 }
 
-fn parse_currency(text: &str) -> Result<Currency> {
+pub(crate) fn parse_currency(text: &str) -> Result<Currency> {
     text.parse().map_err(|error| Error::for_invalid_field("currency", text, error))
 }
 

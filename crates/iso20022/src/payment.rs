@@ -41,6 +41,11 @@ pub struct Instruction {
 }
 
 impl Instruction {
+    /// `EndToEndId`.
+    pub fn end_to_end_id(&self) -> &str {
+        &self.end_to_end_id
+    }
+
     /// Returns this payment's status, given the transfer that the ledger has under its id.
     pub fn get_status(&self, recorded: Option<(&Transfer, Status)>) -> PaymentStatus {
         let reference = recorded.and_then(|(it, _)| Reference::parse(it.reference.as_deref()?));

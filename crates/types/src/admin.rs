@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CredentialId, Credentials, Genesis, IssuedCredential, LinkSettings, Reason, RegionId,
-    TransferId,
+    CredentialId, Credentials, Directory, DirectoryChange, Genesis, IssuedCredential, LinkSettings,
+    Reason, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -52,6 +52,8 @@ pub enum AdminAction {
     },
     /// Makes a credential invalid forever.
     RevokeCredential(CredentialId),
+    /// Changes the bank directory, in all of these ways or in none.
+    ChangeDirectory(Vec<DirectoryChange>),
 }
 
 impl AdminAction {
@@ -69,6 +71,7 @@ impl AdminAction {
             Self::IssueCredential { replaces: None, .. } => "issue_credential",
             Self::IssueCredential { .. } => "rotate_credential",
             Self::RevokeCredential(_) => "revoke_credential",
+            Self::ChangeDirectory(_) => "change_directory",
         }
     }
 }
@@ -101,6 +104,8 @@ pub struct Administration {
     pub drain_limits: BTreeMap<RegionId, DrainLimit>,
     /// The client credentials that were issued or revoked.
     pub credentials: Credentials,
+    /// `None` until its first change. Use [`Self::get_directory`].
+    pub directory: Option<Arc<Directory>>,
 }
 
 /// The block in which a command is executed.
@@ -161,8 +166,18 @@ impl Administration {
             AdminAction::RevokeCredential(credential) => {
                 next.credentials.revoke(*credential, request.operator, context.height)?;
             }
+            AdminAction::ChangeDirectory(changes) => {
+                let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
+                changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
+                next.directory = Some(Arc::new(directory));
+            }
         }
         Ok(next)
+    }
+
+    /// Returns the bank directory.
+    pub fn get_directory(&self, genesis: &Genesis) -> Arc<Directory> {
+        self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
     }
 
     /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.

@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AccountIdError, BankId, Currency, Genesis, RegionId};
+use crate::{AccountId, AccountIdError, BankId, Currency, Genesis, Reason, RegionId};
 
 /// The largest number of identifiers, and of settlement accounts, in a directory.
 pub const MAX_DIRECTORY_ENTRY_COUNT: usize = 65_536;
@@ -103,22 +103,15 @@ impl Directory {
         genesis.parse_account_id_with(text, |bank| self.home_regions.contains_key(&bank))
     }
 
-    /// Applies `change`. After an error, nothing has changed.
-    pub fn apply(
-        &mut self,
-        genesis: &Genesis,
-        change: &DirectoryChange,
-    ) -> Result<(), DirectoryError> {
+    /// Applies `change`. After a rejection, nothing has changed.
+    pub fn apply(&mut self, genesis: &Genesis, change: &DirectoryChange) -> Result<(), Reason> {
         match *change {
             DirectoryChange::AddBank { bank, home_region } => {
-                if bank == BankId::TREASURY || bank > BankId::MAX {
-                    return Err(DirectoryError::BankOutOfRange(bank));
-                }
-                if home_region.index() >= genesis.regions().len() {
-                    return Err(DirectoryError::UnknownRegion(home_region));
+                if !bank.is_valid_member() || home_region.index() >= genesis.regions().len() {
+                    return Err(Reason::InvalidCommand);
                 }
                 self.home_regions.entry(bank).or_insert(home_region);
-                self.check_home_region(genesis, bank, home_region)?;
+                self.check_home_region(bank, home_region)?;
             }
             DirectoryChange::AddIdentifier(bank, ref identifier) => {
                 self.check_owner(bank, identifier)?;
@@ -129,41 +122,34 @@ impl Directory {
                 self.identifiers.remove(identifier);
             }
             DirectoryChange::SetSettlementAccount(account, currency) => {
-                self.check_home_region(genesis, account.bank(), account.region())?;
+                self.check_home_region(account.bank(), account.region())?;
                 let key = (account.bank(), currency);
                 insert_bounded(&mut self.settlement_numbers, key, account.number())?;
             }
             DirectoryChange::RemoveSettlementAccount(bank, currency) => {
-                self.get_home_region(bank).ok_or(DirectoryError::UnknownBank(bank))?;
+                self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
                 self.settlement_numbers.remove(&(bank, currency));
             }
         }
         Ok(())
     }
 
-    fn check_home_region(
-        &self,
-        genesis: &Genesis,
-        bank: BankId,
-        region: RegionId,
-    ) -> Result<(), DirectoryError> {
-        match self.get_home_region(bank).ok_or(DirectoryError::UnknownBank(bank))? {
-            home if home == region => Ok(()),
-            home => {
-                let name = genesis.regions()[home.index()].name.clone();
-                Err(DirectoryError::OtherHomeRegion(bank, name))
-            }
-        }
+    fn check_home_region(&self, bank: BankId, region: RegionId) -> Result<(), Reason> {
+        let home_region = self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
+        (home_region == region).then_some(()).ok_or(Reason::HomeRegionMismatch)
     }
 
-    fn check_owner(&self, bank: BankId, identifier: &BankIdentifier) -> Result<(), DirectoryError> {
-        self.get_home_region(bank).ok_or(DirectoryError::UnknownBank(bank))?;
-        match self.identifiers.get(identifier) {
-            Some(&owner) if owner != bank => {
-                Err(DirectoryError::IdentifierInUse(identifier.clone(), owner))
-            }
-            _ => Ok(()),
-        }
+    fn check_owner(&self, bank: BankId, identifier: &BankIdentifier) -> Result<(), Reason> {
+        self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
+        let is_available = self.identifiers.get(identifier).is_none_or(|&owner| owner == bank);
+        is_available.then_some(()).ok_or(Reason::IdentifierInUse)
+    }
+}
+
+impl BankId {
+    /// Returns whether a member can have this number.
+    pub fn is_valid_member(self) -> bool {
+        self != Self::TREASURY && self <= Self::MAX
     }
 }
 
@@ -171,30 +157,12 @@ fn insert_bounded<Key: Ord, Value>(
     map: &mut BTreeMap<Key, Value>,
     key: Key,
     value: Value,
-) -> Result<(), DirectoryError> {
+) -> Result<(), Reason> {
     if map.len() >= MAX_DIRECTORY_ENTRY_COUNT && !map.contains_key(&key) {
-        return Err(DirectoryError::Full);
+        return Err(Reason::InvalidCommand);
     }
     map.insert(key, value);
     Ok(())
-}
-
-/// The reason why a [`DirectoryChange`] cannot be applied.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum DirectoryError {
-    #[error("bank {0} is not between 1 and {maximum}", maximum = BankId::MAX)]
-    BankOutOfRange(BankId),
-    #[error("the ledger has no region with index {0}")]
-    UnknownRegion(RegionId),
-    #[error("the ledger has no bank {0}")]
-    UnknownBank(BankId),
-    #[error("bank {0} has the home region {1}, which is fixed and holds its settlement accounts")]
-    OtherHomeRegion(BankId, String),
-    #[error("identifier {0} belongs to bank {1}")]
-    IdentifierInUse(BankIdentifier, BankId),
-    #[error("the directory already has {MAX_DIRECTORY_ENTRY_COUNT} entries of this type")]
-    Full,
 }
 
 /// How a payment message names a bank: a BIC, kept in its 11-character form, or `SYSTEM:MEMBER`

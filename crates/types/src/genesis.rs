@@ -152,7 +152,7 @@ impl TryFrom<GenesisDocument> for Genesis {
                 return Err(GenesisError::ReplicaCount(region.replica_keys.len()));
             }
             for &bank in &region.banks {
-                if bank == BankId::TREASURY || bank > BankId::MAX || !banks.insert(bank) {
+                if !bank.is_valid_member() || !banks.insert(bank) {
                     return Err(GenesisError::Bank(bank));
                 }
             }

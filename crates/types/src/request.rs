@@ -201,6 +201,12 @@ pub enum Reason {
     SelfRevocation,
     /// The credential, or the one that it replaces, is recorded with another role.
     RoleMismatch,
+    /// A change of the directory names a bank that is not a member.
+    BankNotFound,
+    /// The BIC or member id belongs to another bank.
+    IdentifierInUse,
+    /// The bank's home region, which holds its settlement accounts, is another one.
+    HomeRegionMismatch,
 }
 
 impl Reason {
@@ -219,6 +225,9 @@ impl Reason {
             Self::CredentialRevoked => "credential_revoked",
             Self::SelfRevocation => "self_revocation",
             Self::RoleMismatch => "role_mismatch",
+            Self::BankNotFound => "bank_not_found",
+            Self::IdentifierInUse => "identifier_in_use",
+            Self::HomeRegionMismatch => "home_region_mismatch",
         }
     }
 }

@@ -4,6 +4,7 @@
 //! [`AdminAction`]: zledger_client::api::AdminAction
 
 mod administrator;
+mod bank;
 mod credential;
 mod drain;
 mod link;
@@ -35,6 +36,9 @@ pub struct Arguments {
 enum Command {
     /// Show each region's present settings
     Show,
+    /// Add a bank, or change its BICs and settlement accounts
+    #[command(subcommand)]
+    Bank(bank::Command),
     /// Change the thresholds of the link modes
     SetLink(link::Arguments),
     /// Slow, pause or resume the crediting of transfers from other regions
@@ -52,6 +56,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let connect = || Administrator::connect(&options, regions, id);
         match command {
             Command::Show => show::run(&connect()?).await,
+            Command::Bank(command) => bank::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,

@@ -10,6 +10,7 @@ use zledger_client::{
     StatementQuery,
     api::{AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine},
 };
+use zledger_iso20022::Camt053Encoder;
 
 use super::{Options, output::write_output};
 
@@ -36,6 +37,8 @@ enum Format {
     Text,
     Json,
     Csv,
+    #[value(alias = "camt.053")]
+    Camt053,
 }
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
@@ -44,6 +47,7 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
         match if options.json { Format::Json } else { format } {
             Format::Text => Box::new(TextEncoder::default()),
             Format::Json => Box::new(JsonEncoder::default()),
+            Format::Camt053 => Box::new(Camt053Encoder::new(Timestamp::now())),
             Format::Csv => Box::new(CsvEncoder::default()),
         };
     let client = options.open_owner_session(&account)?.client;

@@ -5,10 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use zledger_client::{
-    Client,
-    api::{AccountId, Amount, Currency, TransferRequest, Uuid},
-};
+use zledger_client::api::{AccountId, Amount, Currency, TransferRequest, Uuid};
 
 use super::{
     Options, import,
@@ -115,7 +112,7 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
 }
 
 async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
-    let (client, region) = key.resolve_route(options)?;
+    let (client, region) = options.open_sender_route(key.bank, key.region).await?;
     let transfer = client.get_transfer(&region, key.id, key.bank).await?;
     let fields = [
         ("id", Some(transfer.id.to_string())),
@@ -132,7 +129,7 @@ async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
 
 async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()> {
     let ProofArguments { key, checkpoint, output } = arguments;
-    let (client, region) = key.resolve_route(options)?;
+    let (client, region) = options.open_sender_route(key.bank, key.region).await?;
     let proof = client.get_proof(&region, key.id, key.bank, checkpoint).await?;
     let (actual, expected) = (proof.transfer.id, key.id);
     anyhow::ensure!(actual == expected, "the proof is of transfer {actual}; expected {expected}");
@@ -151,20 +148,4 @@ async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()>
         ("steps", Some(steps.join(", "))),
     ];
     print_document(options.json || output.is_none(), &proof, &format_fields(fields))
-}
-
-impl TransferKey {
-    /// Returns the client and the region to ask.
-    fn resolve_route(&self, options: &Options) -> Result<(Client, String)> {
-        let credential_bank = || options.credential.as_ref()?.strip_prefix("bank-")?.parse().ok();
-        let bank = self.bank.or_else(credential_bank);
-        let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
-        let session = options.open_session(&format!("bank-{bank}"))?;
-        let mut regions = session.cluster.regions.into_iter();
-        let home_region = regions.find(|(_, region)| region.banks.contains(&bank));
-        let region = self.region.clone().or(home_region.map(|(name, _)| name));
-        let region =
-            region.with_context(|| format!("bank {bank} has no home region; pass --region"))?;
-        Ok((session.client, region))
-    }
 }

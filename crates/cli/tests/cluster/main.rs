@@ -20,6 +20,7 @@ mod idempotency;
 mod imports;
 mod init_command;
 mod internal_ports;
+mod iso20022;
 mod overload;
 mod proofs;
 mod reconciliation;

@@ -93,7 +93,7 @@ pub(crate) async fn get_account<B: Backend>(
     PathParameter(text): PathParameter,
     Query(query): Query<AccountQuery>,
 ) -> Result<Response> {
-    let id = service.create_validator(principal).parse_accessible_account("id", &text)?;
+    let id = service.validate(principal, |it| it.parse_accessible_account("id", &text)).await?;
     let (account, checkpoint, as_of) = if id.region() == service.region {
         (service.backend.read_accounts(vec![id]).await?.pop().flatten(), None, None)
     } else {
@@ -164,7 +164,7 @@ async fn change_account<B: Backend>(
     action: AccountAction,
 ) -> Result<Response> {
     check_role(principal, Operation::ChangeAccount)?;
-    let account = service.create_validator(principal).parse_local_account("id", &id)?;
+    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
     let request: api::StatusChangeRequest =
         if body.is_empty() { Default::default() } else { decode_json(body)? };
     let change_id = request.id.unwrap_or_else(api::Uuid::new_v4);

@@ -17,7 +17,7 @@ use crate::{
     decode::{Query, decode_json},
     error::{Error, Result},
     render::{Renderer, convert_time, encode_json},
-    validate::Validator,
+    validate::{Validator, validate_list},
 };
 
 /// Copies link settings between the API's type and the ledger's, which have the same fields.
@@ -96,6 +96,10 @@ fn validate_action(validator: &Validator, action: api::AdminAction) -> Result<Ad
             }
             let source = parse_source(validator, source)?;
             Ok(AdminAction::LimitDrain { source, transfers_per_second, duration_ms })
+        }
+        api::AdminAction::ChangeDirectory { changes } => {
+            let validate = |change| super::directory::validate_change(&validator.genesis, change);
+            validate_list("changes", changes, validate).map(AdminAction::ChangeDirectory)
         }
         api::AdminAction::ResumeDrain { source } => {
             Ok(AdminAction::ResumeDrain(parse_source(validator, source)?))

@@ -59,7 +59,7 @@ pub(crate) async fn get_events<B: Backend>(
     Query(query): Query<FeedQuery>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadActivity)?;
-    let bank = service.create_validator(principal).resolve_sender(query.bank)?;
+    let bank = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
     if matches!(principal, Principal::Bank(own) if own != bank) {
         let caller = format_principal(principal);
         let detail = format!("a bank may read only its own feed; the credential is {caller}");

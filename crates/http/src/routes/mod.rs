@@ -5,7 +5,9 @@ pub(crate) mod admin;
 pub(crate) mod audit;
 pub(crate) mod checkpoints;
 pub(crate) mod credentials;
+pub(crate) mod directory;
 pub(crate) mod feed;
+pub(crate) mod iso20022;
 pub(crate) mod monitoring;
 pub(crate) mod reconciliation;
 pub(crate) mod statements;
@@ -60,6 +62,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/transfers/lookup", post(transfers::lookup_transfers))
         .route("/v1/transfers/{id}", get(transfers::get_transfer))
         .route("/v1/transfers/{id}/proof", get(transfers::get_proof))
+        .route("/v1/iso20022", post(iso20022::send_message))
+        .route("/v1/directory", get(directory::get_directory))
         .route("/v1/checkpoints/latest", get(checkpoints::get_latest_checkpoint))
         .route("/v1/checkpoints/{number}", get(checkpoints::get_checkpoint))
         .route("/v1/reconciliation", get(reconciliation::get_reconciliation))

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat};
+use zledger_iso20022::Camt053Encoder;
 use zledger_types::{
     AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
 };
@@ -52,6 +53,7 @@ pub(crate) struct StatementParameters {
     responses((status = OK, description = "The statement", content(
         (api::StatementPage = "application/json"),
         (String = "application/x-ndjson"),
+        (String = "application/xml"),
         (String = "text/csv"),
     )))
 )]
@@ -62,11 +64,12 @@ pub(crate) async fn get_account_statement<B: Backend>(
     Query(parameters): Query<StatementParameters>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadActivity)?;
-    let account = service.create_validator(principal).parse_local_account("id", &id)?;
+    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
     let query = parameters.to_query(account)?;
     let encoder: Option<Box<dyn StatementEncoder>> = match parameters.format {
         StatementFormat::Json => None,
         StatementFormat::Ndjson => Some(Box::new(NdjsonEncoder)),
+        StatementFormat::Camt053 => Some(Box::new(Camt053Encoder::new(Timestamp::now()))),
         StatementFormat::Csv => Some(Box::new(CsvEncoder::default())),
     };
     let limit = validate_limit(parameters.limit, encoder.is_none())?;

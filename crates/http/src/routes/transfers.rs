@@ -110,7 +110,7 @@ pub(crate) async fn get_transfer<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
-    let sender = service.create_validator(principal).resolve_sender(query.bank)?;
+    let sender = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
     let record = read_transfer(&*service.backend, principal, sender, id).await?;
     let receipt = service.backend.create_receipt(sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
@@ -129,7 +129,7 @@ pub(crate) async fn get_proof<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
-    let sender = service.create_validator(principal).resolve_sender(query.bank)?;
+    let sender = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
     // This check comes first, because even an error of the prover can reveal that the id exists.
     if matches!(principal, Principal::Bank(bank) if bank != sender) {
         read_transfer(&*service.backend, principal, sender, id).await?;

@@ -1,0 +1,134 @@
+//! `zledger admin bank`: the bank directory, of which each region has a copy.
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
+
+use super::administrator::{Administrator, RegionResult, require_answers};
+use crate::client::output::{format_table, print_document};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List each region's banks with their BICs and settlement accounts
+    List,
+    /// Admit a new bank, which also needs a credential
+    Add {
+        #[command(flatten)]
+        entries: Entries,
+        /// The region of its settlement accounts, which never changes
+        #[arg(long, value_name = "REGION")]
+        home: String,
+    },
+    /// Change a bank's BICs and settlement accounts
+    Set {
+        #[command(flatten)]
+        entries: Entries,
+        /// Remove this BIC or member id
+        #[arg(long = "remove-bic", value_name = "BIC")]
+        removed_identifiers: Vec<String>,
+        /// Remove the default account for this currency
+        #[arg(long = "remove-settlement-account", value_name = "CURRENCY")]
+        removed_currencies: Vec<Currency>,
+    },
+}
+
+#[derive(Args)]
+pub struct Entries {
+    /// The bank's number
+    bank: u16,
+    /// Add a BIC, or a member id in a clearing system, such as USABA:021000021
+    #[arg(long = "bic", value_name = "BIC")]
+    identifiers: Vec<String>,
+    /// Set the account for messages that name none, such as EUR=fra:17:1001
+    #[arg(long = "settlement-account", value_name = "CURRENCY=ACCOUNT")]
+    #[arg(value_parser = parse_settlement_account)]
+    settlement_accounts: Vec<(Currency, AccountId)>,
+}
+
+pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
+    let (mut changes, entries): (Vec<_>, _) = match command {
+        Command::List => return list_banks(administrator).await,
+        Command::Add { entries, home } => {
+            check_home_region(administrator, entries.bank, &home).await?;
+            (
+                vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
+                entries,
+            )
+        }
+        Command::Set { entries, removed_identifiers, removed_currencies } => {
+            let bank = entries.bank;
+            let identifiers = (removed_identifiers.into_iter())
+                .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
+            let accounts = (removed_currencies.into_iter())
+                .map(|currency| DirectoryChange::RemoveSettlementAccount { bank, currency });
+            (identifiers.chain(accounts).collect(), entries)
+        }
+    };
+    changes.extend(entries.list_changes()?);
+    ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
+    administrator.apply(AdminAction::ChangeDirectory { changes }).await
+}
+
+impl Entries {
+    fn list_changes(self) -> Result<Vec<DirectoryChange>> {
+        let Self { bank, identifiers, settlement_accounts } = self;
+        let add_identifier = |identifier| DirectoryChange::AddIdentifier { bank, identifier };
+        let mut changes: Vec<_> = identifiers.into_iter().map(add_identifier).collect();
+        for (currency, account) in settlement_accounts {
+            let is_own = account.split(':').nth(1) == Some(&bank.to_string());
+            ensure!(is_own, "{account:?} is not an account of bank {bank}");
+            changes.push(DirectoryChange::SetSettlementAccount { account, currency });
+        }
+        Ok(changes)
+    }
+}
+
+fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'static str> {
+    let (currency, account) = text.split_once('=').ok_or("expected CURRENCY=ACCOUNT")?;
+    Ok((currency.into(), account.into()))
+}
+
+/// Keeps the regions from disagreeing about a bank that only some of them have added so far.
+async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<()> {
+    let session = &administrator.session;
+    let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
+    let directories = futures_util::future::join_all(reads).await.into_iter().flatten();
+    for entry in directories.flat_map(|directory| directory.banks).filter(|it| it.bank == bank) {
+        let actual = entry.home_region;
+        ensure!(actual == home, "bank {bank} already has the home region {actual}, not {home}");
+    }
+    Ok(())
+}
+
+async fn list_banks(administrator: &Administrator) -> Result<()> {
+    let client = &administrator.session.client;
+    let results =
+        administrator.call_regions(async |region| client.get_directory(region).await).await;
+    // Equal entries share a row, so that a region which lacks a change stands out.
+    let mut entries: Vec<(&Bank, Vec<&str>)> = Vec::new();
+    for (&region, result) in &results {
+        let RegionResult::Answered(directory) = result else { continue };
+        for bank in &directory.banks {
+            match entries.iter_mut().find(|(other, _)| *other == bank) {
+                Some((_, regions)) => regions.push(region),
+                None => entries.push((bank, vec![region])),
+            }
+        }
+    }
+    entries.sort_by_key(|(bank, _)| bank.bank);
+    let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
+    let text = format_table(["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS"], rows);
+    print_document(administrator.json, &results, &text)?;
+    require_answers(&results)
+}
+
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
+    let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
+    [
+        bank.bank.to_string(),
+        bank.home_region.to_string(),
+        regions.join(","),
+        bank.identifiers.join(","),
+        accounts.collect::<Vec<_>>().join(","),
+    ]
+}

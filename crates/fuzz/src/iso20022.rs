@@ -1,0 +1,67 @@
+//! The target for ISO 20022 messages.
+
+use zledger_iso20022::{
+    Body, PaymentStatus, ReportSummary, Router, StatusReport, TransactionReport, parse_message,
+};
+use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, Status};
+
+use crate::edit::{Edits, select_item};
+use crate::fixture::FIXTURE;
+
+const MESSAGES: [&str; 3] = [
+    "<?xml version='1.0' encoding='ISO-8859-1'?><E><AppHdr/>\
+     <Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf><GrpHdr>\
+     <MsgId>M&amp;1</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf><PmtId>\
+     <EndToEndId>EEEEEEEEEEEEEEEEEEEEEEEEEEEEEE&#233;</EndToEndId>\
+     <UETR>0f8fad5b-d9cb-469f-a165-70867728950e</UETR></PmtId>\
+     <IntrBkSttlmAmt Ccy='EUR'>1234567890123.50</IntrBkSttlmAmt>\
+     <DbtrAcct><Id><Othr><Id>r0:1:1000</Id></Othr></Id></DbtrAcct>\
+     <CdtrAcct><Id><Othr><Id>r1:2:1000</Id></Othr></Id></CdtrAcct>\
+     </CdtTrfTxInf></FIToFICstmrCdtTrf></Document></E>",
+    "<FICdtTrf xmlns:p='urn:pacs.009.001.08'><p:GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs>\
+     <CtrlSum>7.0</CtrlSum></p:GrpHdr><CdtTrfTxInf><PmtId><EndToEndId><![CDATA[E]]></EndToEndId>\
+     </PmtId><IntrBkSttlmAmt Ccy='JPY'>7</IntrBkSttlmAmt>\
+     <Dbtr><FinInstnId><BICFI>AAAASGSG001</BICFI></FinInstnId></Dbtr></CdtTrfTxInf></FICdtTrf>",
+    "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId>\
+     <OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf><OrgnlEndToEndId>E</OrgnlEndToEndId></TxInf>\
+     </FIToFIPmtStsReq>",
+];
+
+/// A message debits only its sender, is recognized when resent, and gets a well-formed report.
+pub fn translate_message((selector, edits): (u8, Edits)) {
+    let bytes = edits.apply(select_item(&MESSAGES, selector).as_bytes());
+    let Ok(message) = parse_message(&bytes).map_err(|error| error.to_string()) else { return };
+    let report =
+        StatusReport { original: message.header, transactions: message.body.map(answer_body) };
+    let summary = ReportSummary::parse(&report.encode(Default::default(), Default::default()));
+    assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
+}
+
+fn answer_body(body: Body) -> Vec<TransactionReport> {
+    let payments = match body {
+        Body::Payments(payments) => payments,
+        Body::StatusQueries(queries) => {
+            return queries.into_iter().map(|query| query.create_report(&[])).collect();
+        }
+    };
+    let (directory, sender) = (Directory::new(&FIXTURE.genesis), BankId(1));
+    let router = Router::new(&FIXTURE.genesis, &directory, sender).unwrap();
+    let reports = payments.into_iter().map(|payment| {
+        let status = payment.instruction.map_or_else(PaymentStatus::Rejected, |instruction| {
+            let transfer = router.route_payment(&instruction).create_transfer(&instruction, true);
+            let reference = transfer.reference.as_deref().unwrap();
+            assert!(
+                reference.len() <= MAX_REFERENCE_BYTES && !reference.contains(char::is_control)
+            );
+            assert_eq!(transfer.debit_account.bank(), sender);
+            assert_ne!(transfer.debit_account, transfer.credit_account);
+            assert_eq!(
+                instruction.get_status(Some((&transfer, Status::Held))),
+                PaymentStatus::Held
+            );
+            PaymentStatus::Held
+        });
+        TransactionReport { ids: payment.ids, original: None, transfer_id: None, status }
+    });
+    reports.collect()
+}
