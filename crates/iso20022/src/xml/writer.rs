@@ -17,12 +17,20 @@ impl XmlWriter<'_> {
     }
 
     pub fn open(&mut self, path: &str) {
-        path.split('/').for_each(|name| self.append(["<", name, ">"]));
+        for name in path.as_bytes().split(|&byte| byte == b'/') {
+            self.0.push(b'<');
+            self.0.extend_from_slice(name);
+            self.0.push(b'>');
+        }
     }
 
     /// Closes what [`Self::open`] opened with the same `path`.
     pub fn close(&mut self, path: &str) {
-        path.rsplit('/').for_each(|name| self.append(["</", name, ">"]));
+        for name in path.as_bytes().rsplit(|&byte| byte == b'/') {
+            self.0.extend_from_slice(b"</");
+            self.0.extend_from_slice(name);
+            self.0.push(b'>');
+        }
     }
 
     pub fn end_line(&mut self) {
@@ -38,7 +46,12 @@ impl XmlWriter<'_> {
 
     /// Writes the elements of `path` around `text`, with U+FFFD for what XML cannot represent.
     pub fn write_text(&mut self, path: &str, text: &str) {
+        let is_plain = |byte| matches!(byte, b' '..=b'~') & !matches!(byte, b'<' | b'>' | b'&');
         self.write_element(path, |writer| {
+            // Without an early exit, the compiler vectorizes the test.
+            if text.bytes().fold(true, |result, byte| result & is_plain(byte)) {
+                return writer.append([text]);
+            }
             for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
                 writer.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
             }
