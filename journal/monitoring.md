@@ -28,6 +28,6 @@ replicas. Nothing may add work to the path of a transfer.
 
 ## Cost
 
-`checks/monitoring/run` spends 32 s in its 11 tests, on a busy 32-core machine. The cost of the
+`checks/monitoring/run` takes 54 s on 2 cores of a busy machine, beside `checks/go/run`. The cost of the
 console's polling to a loaded replica has not been measured: each gets one status request and one
 scrape a second.
