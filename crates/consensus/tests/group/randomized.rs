@@ -228,7 +228,9 @@ impl Simulation {
         cluster.faults = Faults::default();
         cluster.partition(&[]);
         cluster.start_members(&cluster.list_members());
-        cluster.run_ticks(15 * u64::from(cluster.options.election_ticks));
+        // A change that is still uncommitted may end the leadership once it commits.
+        let timeout_count = if self.changes_voters { 60 } else { 15 };
+        cluster.run_ticks(timeout_count * u64::from(cluster.options.election_ticks));
         for member in cluster.list_members() {
             if let Some(RejoinWait::Members { reachable, .. }) =
                 cluster.get_status(member).rejoin_wait
