@@ -33,7 +33,7 @@ func (root *trustRoot) verifyWitness(w witness) (commitment, error) {
 		return commitment{h.Region, [2]treeHead{h.Blocks, h.Checkpoints}, true}, root.verifyCertifiedHead(w.Head)
 	default:
 		s := w.Statement.Statement
-		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, w.Statement.Signature)
+		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, s.Blocks.Size, w.Statement.Signature)
 	}
 }
 
@@ -95,6 +95,10 @@ func (root *trustRoot) verifyAlarm(a *alarm) error {
 		if err := root.verifyCertifiedHead(&a.Heads[index]); err != nil {
 			return err
 		}
+	}
+	if len(a.Heads) == 0 && a.Proof != nil && a.Proof.MemberSets != nil && kindNames[a.Kind] == "fork" &&
+		root.provesMemberFork(a.Region, a.Proof.MemberSets.First, a.Proof.MemberSets.Second) {
+		return nil
 	}
 	if a.deriveKind(len(root.Regions)) != kindNames[a.Kind] {
 		return errNoFault

@@ -1,7 +1,6 @@
 package verifier
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -36,6 +35,7 @@ type trustRoot struct {
 		ReplicaKeys []hexHash `json:"replica_keys"`
 	}
 	ledgerID tlog.Hash
+	sets     map[region][]memberSet
 }
 
 func parseTrustRoot(data []byte) (*trustRoot, error) {
@@ -59,35 +59,8 @@ func parseTrustRoot(data []byte) (*trustRoot, error) {
 		}
 	}
 	root.ledgerID = computeHash(genesis{encoding: fields})
+	root.sets = root.createInitialSets()
 	return &root, nil
-}
-
-func (root *trustRoot) verifySignature(value hashedValue, signer region, signed signature) error {
-	if int(signer) >= len(root.Regions) || int(signed.Replica) >= len(root.Regions[signer].ReplicaKeys) {
-		return fmt.Errorf("the trust root has no replica %d in region %d", signed.Replica, signer)
-	}
-	key, hash := root.Regions[signer].ReplicaKeys[signed.Replica], computeHash(value)
-	message := append(append([]byte{signedDigestTag, formatVersion}, root.ledgerID[:]...), hash[:]...)
-	if !ed25519.Verify(key[:], message, signed.Signature[:]) {
-		return fmt.Errorf("the signature of replica %d in region %d is invalid", signed.Replica, signer)
-	}
-	return nil
-}
-
-func (root *trustRoot) verifyCertifiedHead(certified *certifiedHead) error {
-	signer, signatures := certified.Head.Region, certified.Signatures
-	for index, signed := range signatures {
-		if index > 0 && signed.Replica <= signatures[index-1].Replica {
-			return errors.New("the signers are not in increasing order")
-		}
-		if err := root.verifySignature(certified.Head, signer, signed); err != nil {
-			return err
-		}
-	}
-	if len(signatures) == 0 || 2*len(signatures) <= len(root.Regions[signer].ReplicaKeys) {
-		return fmt.Errorf("%d signatures are not a majority of region %d", len(signatures), signer)
-	}
-	return nil
 }
 
 func (root *trustRoot) verifyReceipt(data []byte) error {
@@ -106,7 +79,7 @@ func (root *trustRoot) verifyDecodedReceipt(decoded *receipt) error {
 	if err := verifyRange(leaves, uint64(decoded.FirstIndex), decoded.Proof, decoded.Header.Events); err != nil {
 		return err
 	}
-	return root.verifySignature(decoded.Header, decoded.Header.Region, decoded.Signature)
+	return root.verifySignature(decoded.Header, decoded.Header.Region, decoded.Header.Height, decoded.Signature)
 }
 
 func (root *trustRoot) verifyCheckpoint(decoded *checkpoint) error {
@@ -127,10 +100,14 @@ func (root *trustRoot) verifyCheckpoint(decoded *checkpoint) error {
 func (root *trustRoot) openNote(text string) (treeHead, error) {
 	origin := "zledger/" + hex.EncodeToString(root.ledgerID[:])
 	var verifiers []note.Verifier
-	for _, info := range root.Regions {
-		for replica := range info.ReplicaKeys {
+	for index, info := range root.Regions {
+		sets := root.sets[region(index)]
+		for replica, voter := range sets[len(sets)-1].Members {
+			if !voter.IsVoter {
+				continue
+			}
 			name := fmt.Sprintf("%s/%s/%d", origin, info.Name, replica)
-			key, err := note.NewEd25519VerifierKey(name, info.ReplicaKeys[replica][:])
+			key, err := note.NewEd25519VerifierKey(name, voter.Key[:])
 			if err != nil {
 				return treeHead{}, err
 			}

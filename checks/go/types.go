@@ -123,8 +123,10 @@ type adminAction struct {
 		ExpiresAtMs uint64
 		Replaces    *[32]byte
 	}
-	RevokeCredential *[32]byte
-	ChangeDirectory  *[]directoryChange
+	RevokeCredential   *[32]byte
+	ChangeDirectory    *[]directoryChange
+	ChangeMembers      *memberChange
+	TransferLeadership *struct{ Replica *uint8 }
 }
 
 type directoryChange struct {
@@ -190,6 +192,7 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
+	RecordMemberSet *endorsedMemberSet
 }
 
 type globalEntry struct {
@@ -368,7 +371,8 @@ type alarm struct {
 			Tree  headTree
 			Proof prefixProof
 		}
-		Parcels *parcelProof
+		Parcels    *parcelProof
+		MemberSets *struct{ First, Second endorsedMemberSet }
 	}
 }
 

@@ -140,6 +140,7 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<Conviction, AuditErr
     };
     let heights: Vec<_> = alarm.evidence.iter().map(|it| it.head.height().to_string()).collect();
     let detail = match &heights[..] {
+        [] => "a majority endorsed two different successors of one member set".to_owned(),
         [height] => format!(
             "the certified head at height {height} does not balance, or has an invalid parcel"
         ),

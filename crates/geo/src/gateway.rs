@@ -12,6 +12,7 @@ use zledger_types::{Cut, Genesis, Lane, LinkSettings, Now, RegionId, RegionView,
 
 use crate::global::GlobalMember;
 use crate::heads::HeadReceiver;
+use crate::members::MemberExchange;
 use crate::message::{Content, Epoch, Message};
 use crate::output::Outputs;
 use crate::peer::Peer;
@@ -45,6 +46,7 @@ pub struct Gateway<S: GatewayStore> {
     cut: Cut,
     peers: BTreeMap<RegionId, Peer>,
     heads: HeadReceiver,
+    members: MemberExchange,
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
@@ -62,6 +64,7 @@ impl<S: GatewayStore> Gateway<S> {
     ) -> io::Result<Self> {
         let GatewayConfig { genesis, signer, settings, seed } = config;
         let region = signer.region;
+        let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
         let peers = (genesis.region_ids().filter(|id| *id != region))
             .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
@@ -71,6 +74,7 @@ impl<S: GatewayStore> Gateway<S> {
             peers: peers.collect(),
             heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
             global: GlobalMember::new(region, incarnation, store.clone(), view.clone())?,
+            members: MemberExchange::new(genesis.clone(), region),
             router: Router::new(genesis, signer),
             outputs: Outputs::default(),
             monotonic_us: now.monotonic_us,
@@ -82,7 +86,15 @@ impl<S: GatewayStore> Gateway<S> {
     /// Takes the state after a block that has a command or a seal.
     pub fn handle_view(&mut self, _now: Now, view: Arc<RegionView>) {
         self.global.handle_view(view.clone());
+        if !Arc::ptr_eq(&self.view.membership, &view.membership) {
+            self.members.handle_membership(&view.membership, &mut self.heads, &mut self.outputs);
+        }
         self.view = view;
+    }
+
+    /// Replaces the key that signs relayed messages.
+    pub fn set_signer(&mut self, signer: Arc<Signer>) {
+        self.router.signer = signer;
     }
 
     /// Takes this region's newest certified head, with [`RegionView::foreign_heads`] as of its
@@ -100,6 +112,7 @@ impl<S: GatewayStore> Gateway<S> {
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.open_session(now);
             self.heads.open_session(region);
+            self.members.open_session(region);
         }
     }
 
@@ -108,6 +121,7 @@ impl<S: GatewayStore> Gateway<S> {
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.close_session();
             self.router.remove_neighbor(region);
+            self.members.close_session(region);
         }
     }
 
@@ -120,12 +134,19 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm.
+    /// and so is every message of a stopped region, other than an alarm and the member sets that
+    /// verify one.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };
         match Message::decode(&payload) {
             Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
+            Ok(Message::MemberCursors(cursors)) => {
+                self.members.handle_cursors(from, &cursors, &mut self.outputs);
+            }
+            Ok(Message::MemberSet(endorsed)) => {
+                self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
+            }
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(status)) => {
                 if let Some(advertisement) = peer.handle_status(now, status) {
@@ -176,6 +197,7 @@ impl<S: GatewayStore> Gateway<S> {
     /// from the store, the gateway must be dropped.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
         let now = self.advance_clock(now);
+        self.members.poll_cursors(now, &mut self.outputs);
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
             peer.poll_commands(now, view, cut, store, heads, outputs)?;

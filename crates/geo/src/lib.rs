@@ -26,6 +26,7 @@ mod gateway;
 mod global;
 mod heads;
 mod link;
+mod members;
 mod message;
 mod output;
 mod peer;

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, CertifiedHead, GlobalBase, Hash, Head, Lane, PrefixProof, RegionId, ReplicaSignature,
-    Stream, Tree,
+    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof, RegionId,
+    ReplicaSignature, Stream, Tree,
 };
+
+use crate::members::MemberCursor;
 
 /// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
 /// from the reported cursor. Data echoes it, so that one gap causes one restart.
@@ -39,6 +41,10 @@ pub(crate) enum Message {
     Relayed(SignedEnvelope),
     /// Evidence against any region, which can be the recipient.
     Alarm(Arc<Alarm>),
+    /// How far the sender knows each region's member sets.
+    MemberCursors(Vec<MemberCursor>),
+    /// A member set of any region.
+    MemberSet(Arc<EndorsedMemberSet>),
 }
 
 impl Format for Message {
@@ -195,6 +201,8 @@ pub(crate) struct SignedEnvelope {
     pub envelope: Envelope,
     /// By a replica of the origin.
     pub signature: ReplicaSignature,
+    /// The number of the origin's member set that lists the key.
+    pub member_set: u32,
     /// The number of regions that may still forward it.
     pub hop_limit: u8,
 }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use zledger_types::encoding::Format;
-use zledger_types::{Genesis, Lane, Now, RegionId, Signer};
+use zledger_types::{Genesis, LATEST_HEIGHT, Lane, Now, RegionId, SignatureError, Signer};
 
 use crate::message::{Advertisement, Content, Envelope, Message, SignedEnvelope};
 use crate::output::Outputs;
@@ -17,7 +17,7 @@ const NEIGHBOR_TIMEOUT_MS: u64 = 2000;
 
 pub(crate) struct Router {
     genesis: Arc<Genesis>,
-    signer: Arc<Signer>,
+    pub signer: Arc<Signer>,
     /// Indexed by region.
     neighbors: Vec<Option<Neighbor>>,
     /// Whether a route may use the session with the region, indexed by region.
@@ -89,7 +89,8 @@ impl Router {
             let envelope = Envelope { origin: self.signer.region, destination, lane, content };
             let signature = self.signer.sign(envelope.compute_hash());
             let hop_limit = self.neighbors.len() as u8;
-            Message::Relayed(SignedEnvelope { envelope, signature, hop_limit })
+            let member_set = self.genesis.get_member_history().get_latest(envelope.origin).number;
+            Message::Relayed(SignedEnvelope { envelope, signature, member_set, hop_limit })
         };
         outputs.send(next_hop, lane, &message);
     }
@@ -108,11 +109,20 @@ impl Router {
             outputs.send(next_hop, lane, &Message::Relayed(SignedEnvelope { hop_limit, ..signed }));
             return None;
         }
-        let digest = signed.envelope.compute_hash();
-        (self.genesis.verify_signature(origin, digest, &signed.signature))
-            .inspect_err(|error| tracing::warn!(%error, "dropped a relayed envelope"))
-            .ok()?;
-        Some(signed.envelope)
+        let history = self.genesis.get_member_history();
+        let set = history.find_set(origin, LATEST_HEIGHT)?;
+        match set.verify_signature(
+            history.ledger(),
+            signed.envelope.compute_hash(),
+            &signed.signature,
+        ) {
+            Ok(()) => return Some(signed.envelope),
+            // The envelope crossed a change of keys, or is from a leader that was just removed.
+            Err(SignatureError::UnknownReplica { .. }) => {}
+            Err(_) if signed.member_set != set.number => {}
+            Err(error) => tracing::warn!(%error, "dropped a relayed envelope"),
+        }
+        None
     }
 
     fn find_route(&self, destination: RegionId) -> Option<Route> {

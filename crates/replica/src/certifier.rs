@@ -8,7 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    CertifiedHead, Cut, Genesis, Hash, Head, QuarantineKind, ReplicaSignature, Signer,
+    CertifiedHead, Cut, Hash, Head, Membership, QuarantineKind, RegionView, ReplicaSignature,
+    Signer,
 };
 
 use crate::health::create_quarantine_error;
@@ -42,57 +43,64 @@ pub struct SignedHead {
 
 #[derive(Default)]
 struct PendingSeal {
-    /// This replica's head, its hash, and the foreign heads that it depends on.
-    own: Option<(Head, Hash, Cut)>,
+    /// This replica's head, its hash, and the state after its seal.
+    own: Option<(Head, Hash, Arc<RegionView>)>,
+    /// Signatures that arrived before this replica executed the seal, and so knew its keys.
+    unverified: BTreeMap<u8, SignedHead>,
     /// Valid signatures by distinct replicas.
     signatures: BTreeMap<u8, SignedHead>,
     /// The hash that a majority signed.
     certified_digest: Option<Hash>,
 }
 
+impl PendingSeal {
+    fn verify_signatures(&mut self, height: u64, membership: &Membership) {
+        let (set, ledger) = (membership.get_signing_set(height), membership.history.ledger());
+        for (replica, signed) in std::mem::take(&mut self.unverified) {
+            match set.verify_signature(ledger, signed.digest, &signed.signature) {
+                Ok(()) => _ = self.signatures.insert(replica, signed),
+                Err(error) => tracing::warn!(height, %error, "dropped a head signature"),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Certifier {
-    genesis: Arc<Genesis>,
-    signer: Arc<Signer>,
     pending: BTreeMap<u64, PendingSeal>,
     /// The highest height at which this replica's head matched a certified one.
     confirmed_height: u64,
 }
 
 impl Certifier {
-    pub fn new(genesis: Arc<Genesis>, signer: Arc<Signer>) -> Self {
-        Self { genesis, signer, pending: BTreeMap::new(), confirmed_height: 0 }
-    }
-
     pub fn confirmed_height(&self) -> u64 {
         self.confirmed_height
     }
 
-    /// Signs this replica's `head`. Returns the signature, and the cut if it completes a majority.
+    /// Takes this replica's `head`, and signs it if there is a `signer`. Returns the signature, and
+    /// the cut if the head has a majority.
     pub fn sign(
         &mut self,
         head: Head,
-        foreign_heads: Cut,
-    ) -> io::Result<(SignedHead, Option<Cut>)> {
+        view: Arc<RegionView>,
+        signer: Option<&Signer>,
+    ) -> io::Result<(Option<SignedHead>, Option<Cut>)> {
         let (height, digest) = (head.height(), head.compute_hash());
-        let signed = SignedHead { height, digest, signature: self.signer.sign(digest) };
+        let signed = signer.map(|it| SignedHead { height, digest, signature: it.sign(digest) });
         let seal = self.pending.entry(height).or_default();
-        seal.own = Some((head, digest, foreign_heads));
-        seal.signatures.insert(self.signer.replica, signed);
+        seal.own = Some((head, digest, view));
+        seal.signatures.extend(signed.map(|signed| (signed.signature.replica, signed)));
         Ok((signed, self.evaluate(height)?))
     }
 
     /// Adds another replica's signature. Returns the cut if it completes a majority.
     pub fn add_signature(&mut self, signed: SignedHead) -> io::Result<Option<Cut>> {
-        let SignedHead { height, digest, signature } = signed;
-        if height <= self.confirmed_height {
+        if signed.height <= self.confirmed_height {
             return Ok(None);
         }
-        if let Err(error) = self.genesis.verify_signature(self.signer.region, digest, &signature) {
-            tracing::warn!(height, %error, "dropped a head signature");
-            return Ok(None);
-        }
-        self.pending.entry(height).or_default().signatures.insert(signature.replica, signed);
-        self.evaluate(height)
+        let seal = self.pending.entry(signed.height).or_default();
+        seal.unverified.insert(signed.signature.replica, signed);
+        self.evaluate(signed.height)
     }
 
     /// Compares this replica's head at `height`, now or once it is executed, with a certified one.
@@ -105,15 +113,20 @@ impl Certifier {
     }
 
     fn evaluate(&mut self, height: u64) -> io::Result<Option<Cut>> {
-        let majority = self.genesis.regions()[self.signer.region.index()].get_majority();
-        let seal = &self.pending[&height];
+        let seal = self.pending.entry(height).or_default();
+        let membership = seal.own.as_ref().map(|(_, _, view)| view.membership.clone());
+        let majority = membership.map_or(usize::MAX, |membership| {
+            seal.verify_signatures(height, &membership);
+            membership.get_signing_set(height).get_majority()
+        });
+        let seal = &*seal;
         let list_signatures = |digest: Hash| {
             let matching = seal.signatures.values().filter(move |signed| signed.digest == digest);
             matching.map(|signed| signed.signature)
         };
         let mut digests = seal.signatures.values().map(|signed| signed.digest);
         let collected = digests.find(|&digest| list_signatures(digest).count() >= majority);
-        let (Some((head, own_digest, foreign_heads)), Some(digest)) =
+        let (Some((head, own_digest, view)), Some(digest)) =
             (&seal.own, collected.or(seal.certified_digest))
         else {
             if self.pending.len() > MAX_PENDING_SEALS {
@@ -132,7 +145,7 @@ impl Certifier {
         }
         let cut = collected.map(|_| {
             let signatures = list_signatures(digest).collect();
-            let mut cut = foreign_heads.clone();
+            let mut cut = view.foreign_heads.clone();
             cut.raise(&Arc::new(CertifiedHead { head: head.clone(), signatures }));
             cut
         });

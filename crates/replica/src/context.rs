@@ -1,20 +1,26 @@
 //! What all of a replica's actors can read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
-use zledger_types::{CertifiedHead, Genesis, Head, RegionId, Signer};
+use zledger_types::{CertifiedHead, Genesis, Head, Membership, RegionId, Signer};
 
 use crate::history::History;
+use crate::keys::SigningKeys;
 use crate::{Health, Settings};
 
 /// The replica's identity, its history, and the figures that actors publish for status reports.
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,
+    /// The replica's identity. What it signs with depends on the height, and is in `keys`.
     pub signer: Arc<Signer>,
+    pub keys: SigningKeys,
+    /// While suspended, the replicas that sent consensus messages. Its own state names none.
+    pub heard_replicas: Mutex<BTreeSet<u8>>,
     pub settings: Settings,
     pub incarnation: u64,
     pub health: Arc<Health>,
@@ -48,6 +54,12 @@ impl Context {
         self.signer.replica
     }
 
+    /// Returns the members as far as this replica has executed.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.history.get_view().membership.clone()
+    }
+
+    /// The number of replicas that the region started with.
     pub fn replica_count(&self) -> u8 {
         self.genesis.regions()[self.region().index()].replica_keys.len() as u8
     }

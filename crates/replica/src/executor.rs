@@ -126,8 +126,9 @@ impl Executor {
     /// The interval differs between replicas, so that they do not all write at once.
     fn is_snapshot_due(&self, view: &RegionView) -> bool {
         let base = self.context.settings.snapshot_interval + self.ledger.account_count() as u64 / 2;
-        let stagger =
-            base * u64::from(self.context.replica()) / u64::from(self.context.replica_count());
+        let members = &view.membership.get_current().members;
+        let rank = members.range(..self.context.replica()).count();
+        let stagger = base * rank as u64 / members.len() as u64;
         let is_draining = view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling);
         let factor = if is_draining { MAX_SNAPSHOT_DELAY_FACTOR } else { 1 };
         let health = &self.context.health;

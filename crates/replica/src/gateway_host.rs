@@ -104,17 +104,29 @@ pub struct GatewayHost {
     leadership: Option<Leadership>,
     /// Created at the first view that includes every block from before `leadership`.
     gateway: Option<Gateway<HistoryStore>>,
+    /// While set, no other party could verify a new head, so none is published.
+    has_pending_members: bool,
     seed: u64,
     next_tick_us: u64,
 }
 
 impl GatewayHost {
     pub(crate) fn new(context: Arc<Context>, seed: u64) -> Self {
-        let certifier = Certifier::new(context.genesis.clone(), context.signer.clone());
-        Self { context, certifier, leadership: None, gateway: None, seed, next_tick_us: 0 }
+        let certifier = Certifier::default();
+        Self {
+            context,
+            certifier,
+            leadership: None,
+            gateway: None,
+            has_pending_members: false,
+            seed,
+            next_tick_us: 0,
+        }
     }
 
     fn handle_view(&mut self, view: Arc<RegionView>, ports: &impl Ports) -> io::Result<()> {
+        let membership = view.membership.clone();
+        self.has_pending_members = membership.pending.is_some();
         match (&mut self.gateway, self.leadership) {
             (Some(gateway), _) => gateway.handle_view(ports.now(), view),
             (None, Some(leadership)) if view.height >= leadership.start_height => {
@@ -129,6 +141,11 @@ impl GatewayHost {
                 ports.send(WanCommand::Activate(leadership.term));
             }
             (None, _) => {}
+        }
+        if let Some(gateway) = &mut self.gateway
+            && let Some(signer) = self.context.keys.find_in_set(membership.get_current())
+        {
+            gateway.set_signer(signer);
         }
         Ok(())
     }
@@ -147,9 +164,11 @@ impl GatewayHost {
         ports: &impl Ports,
     ) -> io::Result<()> {
         *self.context.executed_head.lock() = Some(head.clone());
-        let (signed, cut) = self.certifier.sign(head, view.foreign_heads.clone())?;
-        if let Some(leader) =
-            self.context.get_leader().filter(|&leader| leader != self.context.replica())
+        let signer = self.context.keys.find_in_set(view.membership.get_signing_set(view.height));
+        let (signed, cut) = self.certifier.sign(head, view.clone(), signer.as_deref())?;
+        if let Some(signed) = signed
+            && let Some(leader) =
+                self.context.get_leader().filter(|&leader| leader != self.context.replica())
         {
             ports.send((leader, PeerMessage::Seal(SealMessage::Signed(signed))));
         }
@@ -178,15 +197,19 @@ impl GatewayHost {
         let head = cut.get_head(context.region()).expect("the certifier adds this region's head");
         let round_trips_ms: Vec<_> =
             context.genesis.region_ids().map(|region| gateway.get_rtt_ms(region)).collect();
-        context.certified_head.lock().clone_from(&cut.0[context.region().index()]);
         context.round_trips_ms.lock().clone_from(&round_trips_ms);
         let (height, digest) = (head.height(), head.compute_hash());
         let message = SealMessage::Certified { height, digest, round_trips_ms };
-        for replica in (0..context.replica_count()).filter(|&replica| replica != context.replica())
+        let membership = context.get_membership();
+        for &replica in
+            membership.get_current().members.keys().filter(|&&it| it != context.replica())
         {
             ports.send((replica, PeerMessage::Seal(message.clone())));
         }
-        gateway.handle_head(ports.now(), cut);
+        if !self.has_pending_members {
+            context.certified_head.lock().clone_from(&cut.0[context.region().index()]);
+            gateway.handle_head(ports.now(), cut);
+        }
     }
 
     fn handle_wan(&mut self, region: RegionId, input: WanInput, now: Now) {

@@ -48,6 +48,8 @@ pub struct Reply {
     is_leader: bool,
     /// Whether the sender has all that it ever acknowledged, and knows no leader.
     is_proven_without_leader: bool,
+    /// The region's voters, unless the sender is under repair too.
+    voters: Vec<u8>,
 }
 
 /// Answers other replicas' requests, and runs this replica's repair if it has one.
@@ -115,13 +117,15 @@ impl RepairHost {
             *context.suspension_reason.lock() = Some(reason);
             self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {
-            self.peer += 1;
+            self.peer = self.peer.wrapping_add(1);
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
-        let is_own = |peer: u8| peer % context.replica_count() == context.replica();
-        self.peer = (self.peer + u8::from(is_own(self.peer))) % context.replica_count();
-        if !is_own(self.peer) {
+        let mut peers = context.heard_replicas.lock().clone();
+        peers.extend(0..context.replica_count().max(context.replica()));
+        peers.remove(&context.replica());
+        if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
+            self.peer = peer;
             ports.send((self.peer, PeerMessage::Repair(RepairMessage::Request(gap.clone()))));
         }
         (self.gap, self.request_timeout_at_us) = (Some(gap), now_us + REQUEST_TIMEOUT_US);
@@ -142,6 +146,7 @@ impl RepairHost {
             has_next_entry,
             is_leader,
             is_proven_without_leader,
+            voters,
         } = reply;
         let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
         entries.retain(|entry| has_next_entry || entry.index <= commit_index.min(own_commit_index));
@@ -157,7 +162,8 @@ impl RepairHost {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
             self.lacking_peers.insert(from);
-            let is_half = 2 * self.lacking_peers.len() >= context.replica_count().into();
+            let lacking_count = voters.iter().filter(|it| self.lacking_peers.contains(it)).count();
+            let is_half = 2 * lacking_count >= voters.len().max(1);
             if is_half { self.finish_repair(true, context) } else { Ok(()) }
         } else {
             Ok(())
@@ -183,6 +189,7 @@ fn read_from_salvage(salvage: &Salvage, gap: &Gap) -> io::Result<Reply> {
         has_next_entry: salvage.find_intact_entry(gap.indexes.end) == Some(next_entry),
         is_leader: false,
         is_proven_without_leader: false,
+        voters: Vec::new(),
     })
 }
 
@@ -200,5 +207,6 @@ fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
             && status.term >= gap.next_term
             && status.durable_index >= status.term_start_index,
         is_proven_without_leader: status.is_proven && status.leader.is_none(),
+        voters: context.get_membership().get_current().list_voters().collect(),
     })
 }

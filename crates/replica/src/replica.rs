@@ -10,6 +10,7 @@ use zledger_types::{Genesis, Quarantine, Signer};
 
 use crate::context::Context;
 use crate::history::History;
+use crate::keys::SigningKeys;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::{
     CallHost, Executor, GatewayHost, Health, LogHost, Maintenance, MirrorHost, Node, Ports,
@@ -92,6 +93,8 @@ impl<P: Ports> Replica<P> {
             confirmed_height: 0.into(),
             history: History::new(log, files, index, secret, cache_weight, ledger.get_view()),
             genesis,
+            keys: SigningKeys::new(signer.clone()),
+            heard_replicas: Mutex::default(),
             signer,
             settings,
             mirror: mirror_reader,

@@ -26,7 +26,7 @@ const MAX_MESSAGE_BYTES: u64 = 4096;
 /// States that the disk of the running replica of `config` holds all that it ever acknowledged. A
 /// false statement can lose committed transfers.
 pub fn attest_disk(config: &ServerConfig, reason: &str) -> anyhow::Result<()> {
-    let (genesis, signer) = crate::load_identity(config)?;
+    let (_, signer) = crate::load_identity(config)?;
     let path = get_socket_path(&config.runtime_directory, &signer);
     let mut stream = UnixStream::connect(&path)
         .with_context(|| format!("cannot reach the replica at {path:?}; it must be running"))?;
@@ -39,9 +39,8 @@ pub fn attest_disk(config: &ServerConfig, reason: &str) -> anyhow::Result<()> {
         time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
         reason: reason.to_owned(),
     };
-    let attestation = DiskAttestation::new(statement, &signer);
-    attestation.verify(&genesis).map_err(anyhow::Error::msg)?;
-    stream.write_all(&attestation.encode())?;
+    statement.validate().map_err(anyhow::Error::msg)?;
+    stream.write_all(&DiskAttestation::new(statement, &signer).encode())?;
     stream.shutdown(Shutdown::Write)?;
     let reply = io::read_to_string(stream.take(MAX_MESSAGE_BYTES))?;
     ensure!(reply == ACCEPTED, "the replica did not accept the attestation: {reply}");

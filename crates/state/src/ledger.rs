@@ -107,6 +107,7 @@ impl Ledger {
             global: self.relations.global.clone(),
             readable_checkpoint: self.relations.readable_checkpoint,
             administration: self.relations.administration.clone(),
+            membership: self.relations.membership.clone(),
         }
     }
 
@@ -192,6 +193,8 @@ impl Ledger {
             height: self.height() + 1,
             time_ms: self.chain.time_ms,
         };
+        Arc::make_mut(&mut self.relations.membership)
+            .execute_action(&request.action, context.height)?;
         let administration = &mut self.relations.administration;
         *administration = Arc::new(administration.apply(context, request)?);
         Ok(())

@@ -7,7 +7,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    RegionId,
+    Membership, RegionId,
 };
 
 use crate::channel::Channel;
@@ -23,6 +23,7 @@ pub(crate) struct Relations {
     pub checkpoint_tree: Frontier,
     pub readable_checkpoint: u64,
     pub administration: Arc<Administration>,
+    pub membership: Arc<Membership>,
 }
 
 impl Relations {
@@ -35,6 +36,7 @@ impl Relations {
             checkpoint_tree: Frontier::default(),
             readable_checkpoint: 0,
             administration: Arc::default(),
+            membership: Arc::new(Membership::new(genesis, region)),
         }
     }
 
@@ -67,7 +69,10 @@ impl Relations {
             }
             Control::RecordAttestation(attestation) => {
                 (attestation.statement.region == self.region).then_some(())?;
-                attestation.verify(genesis).ok()?;
+                attestation.verify(&self.membership.history).ok()?;
+            }
+            Control::RecordMemberSet(endorsed) => {
+                Arc::make_mut(&mut self.membership).record_set(endorsed)?
             }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;

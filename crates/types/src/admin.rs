@@ -54,6 +54,10 @@ pub enum AdminAction {
     RevokeCredential(CredentialId),
     /// Changes the bank directory, in all of these ways or in none.
     ChangeDirectory(Vec<DirectoryChange>),
+    /// Derives the region's next member set. [`Membership`](crate::Membership) executes it.
+    ChangeMembers(crate::MemberChange),
+    /// Records that the leader is to hand over to the voter with the index, or else to any.
+    TransferLeadership(Option<u8>),
 }
 
 impl AdminAction {
@@ -68,6 +72,8 @@ impl AdminAction {
             Self::SetLinkSettings(_) => "set_link_settings",
             Self::LimitDrain { .. } => "limit_drain",
             Self::ResumeDrain(_) => "resume_drain",
+            Self::ChangeMembers(_) => "change_members",
+            Self::TransferLeadership(_) => "transfer_leadership",
             Self::IssueCredential { replaces: None, .. } => "issue_credential",
             Self::IssueCredential { .. } => "rotate_credential",
             Self::RevokeCredential(_) => "revoke_credential",
@@ -151,6 +157,7 @@ impl Administration {
                 next.drain_limits
                     .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
             }
+            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
                 next.drain_limits.retain(|peer, _| !sources.contains(peer));

@@ -13,7 +13,8 @@ use zledger_merkle::{
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    CertifiedHead, Genesis, Hash, Head, Parcel, RegionId, SignatureError, Stream, Tree, TreeHead,
+    CertifiedHead, EndorsedMemberSet, Genesis, Hash, Head, Parcel, RegionId, SignatureError,
+    Stream, Tree, TreeHead,
 };
 
 /// A report that a region's signed history contradicts itself.
@@ -51,6 +52,8 @@ pub enum AlarmProof {
     Prefix(Tree, PrefixProof),
     /// The head commits to a parcel that no honest region creates.
     Parcels(ParcelProof),
+    /// The region endorsed two successors of one member set. The alarm has no head.
+    MemberSets([Arc<EndorsedMemberSet>; 2]),
 }
 
 /// Proves the root that a tree had at an earlier size.
@@ -102,12 +105,22 @@ impl Alarm {
             }
             certified.verify(genesis)?;
         }
-        let is_proven = self.derive_kind(genesis.regions().len()) == Some(self.kind);
+        let is_proven = self.derive_kind(genesis) == Some(self.kind);
         is_proven.then_some(()).ok_or(AlarmError::Unproven(self.kind))
     }
 
-    fn derive_kind(&self, region_count: usize) -> Option<AlarmKind> {
+    fn derive_kind(&self, genesis: &Genesis) -> Option<AlarmKind> {
+        let region_count = genesis.regions().len();
         match (&self.evidence[..], &self.proof) {
+            ([], Some(AlarmProof::MemberSets([first, second]))) => {
+                let history = genesis.get_member_history();
+                let is_successor = |it: &EndorsedMemberSet| {
+                    (it.set.region, it.set.number) == (self.region, first.set.number)
+                        && history.verify_successor(it).is_ok()
+                };
+                (is_successor(first) && is_successor(second) && first.set != second.set)
+                    .then_some(AlarmKind::Fork)
+            }
             ([only], None) => (!only.head.is_valid(region_count)).then_some(AlarmKind::InvalidHead),
             ([only], Some(AlarmProof::Parcels(proof))) => {
                 proof.has_invalid_parcel(&only.head)?.then_some(AlarmKind::InvalidHead)

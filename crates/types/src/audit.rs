@@ -62,7 +62,12 @@ impl SignedStatement {
     /// Checks the signature against the trust root.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         let Self { statement, signature } = self;
-        genesis.verify_signature(statement.region, statement.compute_hash(), signature)
+        genesis.verify_signature(
+            statement.region,
+            statement.blocks.size,
+            statement.compute_hash(),
+            signature,
+        )
     }
 }
 

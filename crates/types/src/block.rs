@@ -86,6 +86,8 @@ pub enum Control {
     RecordAttestation(Box<crate::DiskAttestation>),
     /// Raises the base of the global log. It creates no checkpoint by itself.
     SetGlobalBase(crate::GlobalBase),
+    /// Records the next member set of another region, or the endorsement of this region's.
+    RecordMemberSet(Arc<crate::EndorsedMemberSet>),
 }
 
 /// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{Genesis, RegionId, ReplicaSignature, Signer};
+use crate::{MemberHistory, RegionId, ReplicaSignature, Signer};
 
 /// The largest length of [`DiskStatement::reason`] in bytes.
 pub const MAX_ATTESTATION_REASON_BYTES: usize = 256;
@@ -19,6 +19,16 @@ pub struct DiskStatement {
     pub time_ms: u64,
     /// The operator's text: who attests, and on what grounds.
     pub reason: String,
+}
+
+impl DiskStatement {
+    /// Checks the length of the reason.
+    pub fn validate(&self) -> Result<(), String> {
+        let length = self.reason.len();
+        (1..=MAX_ATTESTATION_REASON_BYTES).contains(&length).then_some(()).ok_or_else(|| {
+            format!("the reason has {length} bytes; expected 1 to {MAX_ATTESTATION_REASON_BYTES}")
+        })
+    }
 }
 
 impl Format for DiskStatement {
@@ -44,16 +54,12 @@ impl DiskAttestation {
         Self { signature: signer.sign(statement.compute_hash()), statement }
     }
 
-    /// Checks the length of the reason, and the signature.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), String> {
+    /// Checks the statement and the signature. That may be by any key that the replica has had,
+    /// because an attestation can be recorded long after it took effect.
+    pub fn verify(&self, history: &MemberHistory) -> Result<(), String> {
         let Self { statement, signature } = self;
-        let length = statement.reason.len();
-        if !(1..=MAX_ATTESTATION_REASON_BYTES).contains(&length) {
-            return Err(format!(
-                "the reason has {length} bytes; expected 1 to {MAX_ATTESTATION_REASON_BYTES}"
-            ));
-        }
-        (genesis.verify_signature(statement.region, statement.compute_hash(), signature))
+        statement.validate()?;
+        (history.verify_signature(statement.region, 0, statement.compute_hash(), signature))
             .map_err(|error| error.to_string())
     }
 }

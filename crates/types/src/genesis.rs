@@ -1,25 +1,49 @@
 //! The trust root: the regions, banks and replica keys with which a ledger starts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    AccountId, BankId, Hash, MAX_REGION_COUNT, MAX_REPLICA_COUNT, PublicKey, RegionId,
-    ReplicaSignature, SignatureError,
+    AccountId, BankId, EndorsedMemberSet, Hash, MAX_REGION_COUNT, MAX_REPLICA_COUNT, MemberHistory,
+    MemberSetError, PublicKey, RegionId, ReplicaSignature, SignatureError,
 };
 
 const MAX_REGION_NAME_LENGTH: usize = 16;
 
 /// A validated description of a ledger. Its hash identifies the ledger.
+///
+/// It also caches the later member sets that [`Self::add_member_set`] has verified against it, and
+/// checks signatures with their keys. They are no part of its encoding or of its equality.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "GenesisDocument", try_from = "GenesisDocument")]
 pub struct Genesis {
     id: Hash,
     regions: Vec<Region>,
     banks: BTreeSet<BankId>,
+    members: MemberCache,
 }
+
+/// Only grows. A clone grows independently.
+#[derive(Debug)]
+struct MemberCache(RwLock<Arc<MemberHistory>>);
+
+impl Clone for MemberCache {
+    fn clone(&self) -> Self {
+        Self(RwLock::new(self.0.read().clone()))
+    }
+}
+
+impl PartialEq for MemberCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for MemberCache {}
 
 /// One region of a ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,15 +53,8 @@ pub struct Region {
     pub name: String,
     /// The banks that are based here. A bank can hold accounts in every region.
     pub banks: Vec<BankId>,
-    /// The key of each replica, by index.
+    /// The key of each replica that the region starts with, by index.
     pub replica_keys: Vec<PublicKey>,
-}
-
-impl Region {
-    /// Returns the size of the smallest majority of replicas.
-    pub fn get_majority(&self) -> usize {
-        self.replica_keys.len() / 2 + 1
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,19 +128,33 @@ impl Genesis {
         format!("{}:{}:{}", self.regions[id.region().index()].name, id.bank(), id.number())
     }
 
-    /// Checks that a replica of `region` signed `digest`.
+    /// Returns the member sets that are known so far.
+    pub fn get_member_history(&self) -> Arc<MemberHistory> {
+        self.members.0.read().clone()
+    }
+
+    /// Returns a copy that knows exactly the sets of `history`, which must be of this ledger.
+    pub fn with_member_history(&self, history: MemberHistory) -> Self {
+        Self { members: MemberCache(RwLock::new(history.into())), ..self.clone() }
+    }
+
+    /// See [`MemberHistory::insert`].
+    pub fn add_member_set(
+        &self,
+        endorsed: &Arc<EndorsedMemberSet>,
+    ) -> Result<bool, MemberSetError> {
+        Arc::make_mut(&mut self.members.0.write()).insert(endorsed)
+    }
+
+    /// See [`MemberHistory::verify_signature`].
     pub fn verify_signature(
         &self,
         region: RegionId,
+        height: u64,
         digest: Hash,
         signature: &ReplicaSignature,
     ) -> Result<(), SignatureError> {
-        let replica = signature.replica;
-        let key = (self.regions.get(region.index()))
-            .and_then(|region| region.replica_keys.get(usize::from(replica)))
-            .ok_or(SignatureError::UnknownReplica { region, replica })?;
-        let is_valid = key.verify(self.id, digest, signature);
-        is_valid.then_some(()).ok_or(SignatureError::Invalid { region, replica })
+        self.get_member_history().verify_signature(region, height, digest, signature)
     }
 }
 
@@ -157,7 +188,9 @@ impl TryFrom<GenesisDocument> for Genesis {
                 }
             }
         }
-        Ok(Self { id: document.compute_hash(), regions: document.regions, banks })
+        let id = document.compute_hash();
+        let members = MemberCache(RwLock::new(MemberHistory::new(id, &document.regions).into()));
+        Ok(Self { id, regions: document.regions, banks, members })
     }
 }
 

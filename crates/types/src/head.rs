@@ -147,16 +147,11 @@ impl Format for CertifiedHead {
 }
 
 impl CertifiedHead {
-    /// Checks that a majority of distinct replicas signed the head.
+    /// Checks that a majority of the voters at the head's height signed it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
-        let region = self.head.region;
-        let has_majority = (genesis.regions().get(region.index()))
-            .is_some_and(|members| self.signatures.len() >= members.get_majority());
-        if !has_majority || !self.signatures.is_sorted_by(|a, b| a.replica < b.replica) {
-            return Err(SignatureError::NoMajority { region });
-        }
-        let digest = self.head.compute_hash();
-        (self.signatures.iter())
-            .try_for_each(|signature| genesis.verify_signature(region, digest, signature))
+        let (region, history) = (self.head.region, genesis.get_member_history());
+        let set = history.find_set(region, self.head.height());
+        let set = set.ok_or(SignatureError::NoMajority { region })?;
+        set.verify_majority(genesis.id(), self.head.compute_hash(), &self.signatures)
     }
 }

@@ -29,8 +29,8 @@ impl Receipt {
     /// Checks the proof, and the signature against the trust root.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), ReceiptError> {
         self.verify_events()?;
-        let digest = self.header.compute_hash();
-        Ok(genesis.verify_signature(self.header.region, digest, &self.signature)?)
+        let BlockHeader { region, height, .. } = self.header;
+        Ok(genesis.verify_signature(region, height, self.header.compute_hash(), &self.signature)?)
     }
 
     /// Checks only the proof.

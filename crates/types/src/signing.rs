@@ -92,7 +92,7 @@ impl Signer {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum SignatureError {
-    #[error("the trust root has no replica {replica} in region {region}")]
+    #[error("no known member set gives region {region} a replica {replica} at this height")]
     UnknownReplica { region: RegionId, replica: u8 },
     #[error("the signature of replica {replica} in region {region} is invalid")]
     Invalid { region: RegionId, replica: u8 },

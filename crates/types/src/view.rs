@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkState, RegionId,
+    LinkState, Membership, RegionId,
 };
 
 /// A copy of the cross-region state after one block.
@@ -28,6 +28,8 @@ pub struct RegionView {
     pub readable_checkpoint: u64,
     /// The settings that operators have changed.
     pub administration: Arc<Administration>,
+    /// The replicas and keys of all regions.
+    pub membership: Arc<Membership>,
 }
 
 /// The cursors and link state for one other region.

@@ -5,7 +5,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminContext, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash,
-    Head, Outcome, Reason, RegionId, Request, Transfer,
+    Head, Membership, Outcome, Reason, RegionId, Request, Transfer,
 };
 
 use super::accounts::Accounts;
@@ -29,6 +29,7 @@ pub struct Machine {
     /// The first alarm about each region.
     pub alarms: Vec<Alarm>,
     pub administration: Administration,
+    pub membership: Membership,
     last_hash: Hash,
     time_ms: u64,
     accounts_height: u64,
@@ -46,6 +47,7 @@ impl Machine {
             keys: KeyRuns::default(),
             alarms: Vec::new(),
             administration: Administration::default(),
+            membership: Membership::new(genesis, region),
             last_hash: genesis.id(),
             time_ms: 0,
             accounts_height: 0,
@@ -194,7 +196,9 @@ impl Machine {
             Request::Administer(request) => {
                 let (region, height, time_ms) = (self.region, self.headers.size(), self.time_ms);
                 let context = AdminContext { genesis, region, height, time_ms };
-                self.administration.apply(context, request).map(|next| self.administration = next)
+                (self.membership.execute_action(&request.action, height))
+                    .and_then(|()| self.administration.apply(context, request))
+                    .map(|next| self.administration = next)
             }
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
@@ -259,10 +263,17 @@ impl Machine {
                 }
             }
             Control::RecordAttestation(it) => {
-                let is_valid = it.statement.region == self.region && it.verify(genesis).is_ok();
+                let is_valid = it.statement.region == self.region
+                    && it.verify(&self.membership.history).is_ok();
                 require_rule(is_valid, || {
                     "the disk attestation is not signed by the region".into()
                 })?;
+            }
+            Control::RecordMemberSet(endorsed) => {
+                require_rule(self.membership.record_set(endorsed).is_some(), || {
+                    "the member set is not the next one, or is not endorsed".into()
+                })?;
+                genesis.add_member_set(endorsed).map_err(|error| Fault::Rule(error.to_string()))?;
             }
             Control::SetLinkState(..)
             | Control::SetGlobalBase(_)

@@ -96,6 +96,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
         model: Model::new(region, account_count),
         replicas: (0..REPLICA_COUNT as u8).map(create_replica).collect(),
         view: RegionView {
+            membership: Arc::new(Membership::new(genesis, region)),
             height: 0,
             peers: vec![PeerView::default(); region_count],
             channels: vec![ChannelView::default(); region_count],

@@ -28,8 +28,14 @@ struct Peer<M> {
     has_clients_until_us: u64,
 }
 
+impl<M> Peer<M> {
+    fn new() -> Self {
+        Self { held: Vec::new(), deadline_us: 0, is_spare: false, has_clients_until_us: 0 }
+    }
+}
+
 pub(super) struct Fanout<M> {
-    /// By replica index.
+    /// By replica index. It grows when a replica is added.
     peers: Vec<Peer<M>>,
     commit_index: u64,
     /// Since when an entry has been waiting without the commit index advancing.
@@ -41,10 +47,8 @@ pub(super) struct Fanout<M> {
 
 impl<M: Clone> Fanout<M> {
     pub fn new(replica_count: u8) -> Self {
-        let peer =
-            Peer { held: Vec::new(), deadline_us: 0, is_spare: false, has_clients_until_us: 0 };
         Self {
-            peers: vec![peer; replica_count.into()],
+            peers: vec![Peer::new(); replica_count.into()],
             commit_index: 0,
             waiting_since_us: None,
             mean_wait_us: 0.0,
@@ -69,7 +73,7 @@ impl<M: Clone> Fanout<M> {
             }
             if std::mem::take(&mut self.is_broadcasting) {
                 let spare = list_spare();
-                for (replica, peer) in (0..).zip(&mut self.peers) {
+                for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
                     peer.is_spare = spare.contains(&replica);
                 }
             }
@@ -82,6 +86,9 @@ impl<M: Clone> Fanout<M> {
     }
 
     pub fn push(&mut self, replica: u8, urgency: Urgency, message: M, now_us: u64) {
+        if usize::from(replica) >= self.peers.len() {
+            self.peers.resize_with(usize::from(replica) + 1, Peer::new);
+        }
         let peer = &mut self.peers[usize::from(replica)];
         let can_wait = now_us >= peer.has_clients_until_us
             && match urgency {
@@ -99,7 +106,7 @@ impl<M: Clone> Fanout<M> {
 
     /// Calls `send` with each message that is due, in the order in which they were pushed.
     pub fn release(&mut self, now_us: u64, mut send: impl FnMut(u8, M)) {
-        for (replica, peer) in (0..).zip(&mut self.peers) {
+        for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
             if self.is_broadcasting || peer.deadline_us <= now_us {
                 peer.held.drain(..).for_each(|message| send(replica, message));
             }

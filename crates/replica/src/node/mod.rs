@@ -6,6 +6,7 @@ mod batcher;
 mod disk;
 mod fanout;
 mod handover;
+mod membership;
 mod pacer;
 mod reads;
 mod seal_timer;
@@ -19,11 +20,13 @@ use serde::{Deserialize, Serialize};
 use zledger_consensus::{Consensus, Marker, Status};
 use zledger_storage::LogReader;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Command, DiskAttestation, Now, Position, Request};
+use zledger_types::{Command, DiskAttestation, Now, Position, ReplicaSignature, Request};
 
 use self::batcher::{Answer, Batcher};
 use self::disk::DiskState;
 use self::fanout::Fanout;
+pub use self::membership::MembershipInput;
+use self::membership::MembershipState;
 use self::reads::Reads;
 use self::tickets::{SubmitReply, Tickets};
 use crate::context::Context;
@@ -70,6 +73,8 @@ pub enum NodeInput {
     Propose(Leadership, Command),
     /// An operator attested the disk.
     AttestDisk,
+    /// An operator asks about the members, or for another leader.
+    Membership(MembershipInput),
 }
 
 /// One uninterrupted period in which this replica accepts proposals.
@@ -128,6 +133,8 @@ pub enum NodeMessage {
     Answer(u64, Result<Placement, SubmitError>),
     /// An attestation for the leader to record.
     Attestation(Box<DiskAttestation>),
+    /// A signature, for the leader, of the pending member set with the number.
+    Endorsement(u32, Box<ReplicaSignature>),
 }
 
 /// The stored form of the rejoin marker.
@@ -156,6 +163,7 @@ pub struct Node {
     next_tick_us: u64,
     next_expiry_us: u64,
     disk: DiskState,
+    membership: MembershipState,
 }
 
 impl Node {
@@ -174,6 +182,7 @@ impl Node {
             next_tick_us: 0,
             next_expiry_us: 0,
             disk: DiskState::default(),
+            membership: MembershipState::default(),
         }
     }
 
@@ -181,6 +190,9 @@ impl Node {
         match message {
             NodeMessage::Consensus(message) => self.consensus.handle_message(from, message),
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
+            NodeMessage::Endorsement(number, signature) => {
+                self.handle_endorsement(number, *signature)
+            }
             NodeMessage::Answer(ticket, answer) => self.tickets.handle_answer(ticket, answer),
             NodeMessage::Forward { term, ticket, submission } => {
                 self.fanout.record_submission(from, ports.now().monotonic_us);
@@ -331,8 +343,12 @@ impl Actor for Node {
 
     fn handle(&mut self, input: NodeInput, ports: &impl Ports) -> io::Result<()> {
         match input {
+            NodeInput::Message(from, _) if self.context.is_suspended => {
+                self.context.heard_replicas.lock().insert(from);
+            }
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}
+            NodeInput::Membership(input) => self.handle_membership_input(input, ports.now()),
             NodeInput::AttestDisk => self.attest_disk(),
             NodeInput::Message(from, message) => self.handle_message(from, message, ports),
             NodeInput::Disconnected(replica) => {
@@ -362,6 +378,7 @@ impl Actor for Node {
             return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
         }
         self.tick(ports.now());
+        self.poll_membership(ports.now(), ports);
         loop {
             self.poll_disk(ports)?;
             let status = self.update_role(ports);

@@ -3,6 +3,7 @@
 use std::io;
 
 use zledger_types::DiskAttestation;
+use zledger_types::encoding::Format;
 
 use super::Service;
 use crate::{NodeInput, Ports};
@@ -19,10 +20,12 @@ impl<P: Ports> Service<P> {
         let (context, statement) = (&self.context, &attestation.statement);
         let actual = (statement.region, attestation.signature.replica, statement.incarnation);
         let expected = (context.region(), context.replica(), context.incarnation);
-        let refusal = if let Err(error) = attestation.verify(&context.genesis) {
+        let refusal = if let Err(error) = statement.validate() {
             error
         } else if actual != expected {
             format!("(region, replica, incarnation) is {actual:?}; expected {expected:?}")
+        } else if !context.keys.has_signed(statement.compute_hash(), &attestation.signature) {
+            "the signature is invalid for each of the replica's keys".to_owned()
         } else if let Some(reason) = &*context.suspension_reason.lock() {
             format!("the replica is waiting for {reason}")
         } else if context.consensus_status.lock().is_proven {

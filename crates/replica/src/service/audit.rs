@@ -51,7 +51,7 @@ impl<P: Ports> Service<P> {
             blocks: compute_head(AuditTree::Blocks, height)?,
             checkpoints: compute_head(AuditTree::Checkpoints, checkpoint_count)?,
         };
-        let signature = self.context.signer.sign(statement.compute_hash());
+        let signature = self.get_signer(height)?.sign(statement.compute_hash());
         Ok(SignedStatement { statement, signature })
     }
 

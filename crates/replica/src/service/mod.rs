@@ -7,6 +7,7 @@ mod activity;
 mod admin;
 mod attestation;
 mod audit;
+mod members;
 mod proofs;
 mod reads;
 mod reconciliation;

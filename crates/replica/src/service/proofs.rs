@@ -5,8 +5,9 @@ use std::io;
 use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::{
-    BankId, Checkpoint, Event, EventProof, Hash, Outcome, PublishedCheckpoint, PublishedProof,
-    RegionId, RequestKey, ServiceError, Transfer, TransferId, TransferProof, sign_checkpoint_note,
+    BankId, Checkpoint, Event, EventProof, Hash, LATEST_HEIGHT, Outcome, PublishedCheckpoint,
+    PublishedProof, RegionId, RequestKey, ServiceError, Transfer, TransferId, TransferProof,
+    sign_checkpoint_note,
 };
 
 use super::Service;
@@ -31,7 +32,11 @@ impl<P: Ports> Service<P> {
                 .read_checkpoint(number)
                 .map_err(|error| self.report_storage_error(error))?,
             root: tree.root,
-            note: sign_checkpoint_note(&self.context.genesis, &self.context.signer, tree),
+            note: sign_checkpoint_note(
+                &self.context.genesis,
+                &*self.get_signer(LATEST_HEIGHT)?,
+                tree,
+            ),
         })
     }
 

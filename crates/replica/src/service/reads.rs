@@ -97,8 +97,9 @@ impl<P: Ports> Service<P> {
         bank: BankId,
         Position { height, index }: Position,
     ) -> Result<Receipt, ServiceError> {
+        let signer = self.get_signer(height)?;
         self.read_blocks(bank, 1, |reader| {
-            reader.read_block(height)?.create_receipt(index..index + 1, &self.context.signer)
+            reader.read_block(height)?.create_receipt(index..index + 1, &signer)
         })
         .await
     }

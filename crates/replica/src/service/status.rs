@@ -56,7 +56,7 @@ impl<P: Ports> Service<P> {
             leader: consensus.leader.filter(|_| !context.health.has_failed()),
             term: consensus.term,
             height: context.history.get_height(),
-            quorum_size: context.replica_count() / 2 + 1,
+            quorum_size: view.membership.get_current().get_majority() as u8,
             head_age_ms: head.as_ref().map(|head| get_age_ms(head.time_ms)),
             checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
@@ -80,10 +80,14 @@ impl<P: Ports> Service<P> {
         }
         let consensus = *self.context.consensus_status.lock();
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        let membership_wait = self.get_membership_wait().map(str::to_owned);
         match (consensus.rejoin_wait, consensus.leader) {
+            // Nobody contacts a replica that is no member, so every other reason would follow.
+            (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
+            _ if membership_wait.is_some() => membership_wait,
             _ => (!self.context.is_execution_confirmed())
                 .then(|| "a certified head that confirms its stored state".to_owned()),
         }

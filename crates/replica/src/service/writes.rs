@@ -5,6 +5,7 @@ use std::io;
 use futures_channel::oneshot;
 use zledger_types::{
     Acknowledgement, BankId, Position, ReceiptMode, RegionId, Request, RequestResult, ServiceError,
+    Signer,
 };
 
 use super::Service;
@@ -22,9 +23,13 @@ impl<P: Ports> Service<P> {
         let mut may_be_recorded = false;
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
+            self.check_membership(&requests).await?;
             let positions = self.record(bank, &requests, &mut may_be_recorded).await?;
+            let signer =
+                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
+            self.start_leadership_transfer(&requests);
             self.read_blocks(bank, requests.len(), |reader| {
-                self.acknowledge(&requests, &positions, mode, reader)
+                self.acknowledge(&requests, &positions, mode, &signer, reader)
             })
             .await
         }
@@ -141,6 +146,7 @@ impl<P: Ports> Service<P> {
         requests: &[Request],
         positions: &[Position],
         mode: ReceiptMode,
+        signer: &Signer,
         reader: &mut HistoryReader<'_>,
     ) -> io::Result<Acknowledgement> {
         let report_misplacement = || io::Error::other("a placement does not match its requests");
@@ -178,7 +184,7 @@ impl<P: Ports> Service<P> {
             });
         }
         let receipts = runs.into_iter().map(|(Position { height, index }, count)| {
-            reader.read_block(height)?.create_receipt(index..index + count, &self.context.signer)
+            reader.read_block(height)?.create_receipt(index..index + count, signer)
         });
         Ok(Acknowledgement { results, receipts: receipts.collect::<io::Result<_>>()? })
     }

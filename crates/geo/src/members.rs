@@ -1,0 +1,152 @@
+//! The exchange of member sets, without which a region's newer signatures cannot be verified.
+//!
+//! Every region passes on the sets of all regions, so they cross a dead link by a detour. A set is
+//! sent as soon as it is known, on the lane of the heads and ahead of any that needs it. Each peer
+//! also repeats how far it knows each chain, which repairs losses and reveals a fork.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_types::{
+    Alarm, AlarmKind, AlarmProof, Control, EndorsedMemberSet, Genesis, Hash, Lane, MemberHistory,
+    MemberSetError, Membership, Now, RegionId,
+};
+
+use crate::heads::HeadReceiver;
+use crate::message::Message;
+use crate::output::Outputs;
+
+const CURSOR_INTERVAL_MS: u64 = 1000;
+/// The most sets of one region that one cursor is answered with: about 200 kB.
+const MAX_SETS_PER_CURSOR: usize = 256;
+
+/// The latest set that a region knows of one chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberCursor {
+    number: u32,
+    /// See [`MemberSet::compute_link`](zledger_types::MemberSet::compute_link).
+    link: Hash,
+}
+
+#[derive(Clone, Default)]
+struct Session {
+    next_cursor_ms: u64,
+    /// For each region, the numbers of the sets that may still be sent. Empty before a cursor.
+    unsent: Vec<std::ops::Range<usize>>,
+}
+
+pub(crate) struct MemberExchange {
+    /// Shared with the parts of the gateway that verify signatures.
+    genesis: Arc<Genesis>,
+    region: RegionId,
+    /// Indexed by region.
+    sessions: Vec<Option<Session>>,
+}
+
+impl MemberExchange {
+    pub fn new(genesis: Arc<Genesis>, region: RegionId) -> Self {
+        Self { sessions: vec![None; genesis.regions().len()], genesis, region }
+    }
+
+    pub fn open_session(&mut self, peer: RegionId) {
+        self.sessions[peer.index()] = Some(Session::default());
+    }
+
+    pub fn close_session(&mut self, peer: RegionId) {
+        self.sessions[peer.index()] = None;
+    }
+
+    /// Takes this region's own sets, once its chain has recorded them.
+    pub fn handle_membership(
+        &mut self,
+        membership: &Membership,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) {
+        for endorsed in membership.history.get_chain(self.region) {
+            self.handle_set(endorsed, heads, outputs);
+        }
+    }
+
+    /// Verifies a set, and if it is new, passes it on and proposes to record it.
+    pub fn handle_set(
+        &mut self,
+        endorsed: &Arc<EndorsedMemberSet>,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) {
+        let region = endorsed.set.region;
+        match self.genesis.add_member_set(endorsed) {
+            Ok(false) => {}
+            Ok(true) => {
+                if region != self.region {
+                    outputs.propose_control(Control::RecordMemberSet(endorsed.clone()));
+                }
+                self.send_sets(outputs);
+            }
+            Err(MemberSetError::Conflict(sets)) => {
+                let proof = Some(AlarmProof::MemberSets(sets));
+                let kind = AlarmKind::Fork;
+                heads.alarms.raise(Alarm { region, kind, evidence: Vec::new(), proof });
+            }
+            // The next cursor has it sent again, after its predecessor.
+            Err(MemberSetError::UnknownPredecessor { .. }) => {}
+            Err(error) => tracing::warn!(%error, "dropped a member set"),
+        }
+    }
+
+    pub fn handle_cursors(
+        &mut self,
+        from: RegionId,
+        cursors: &[MemberCursor],
+        outputs: &mut Outputs,
+    ) {
+        let Some(session) = &mut self.sessions[from.index()] else { return };
+        let history = self.genesis.get_member_history();
+        let regions = self.genesis.region_ids().zip(cursors);
+        session.unsent = regions.map(|(region, it)| it.list_missing(&history, region)).collect();
+        self.send_sets(outputs);
+    }
+
+    pub fn poll_cursors(&mut self, now: Now, outputs: &mut Outputs) {
+        for (peer, session) in self.genesis.region_ids().zip(&mut self.sessions) {
+            if let Some(session) = session
+                && now.monotonic_ms() >= session.next_cursor_ms
+            {
+                session.next_cursor_ms = now.monotonic_ms() + CURSOR_INTERVAL_MS;
+                let history = self.genesis.get_member_history();
+                let latest = self.genesis.region_ids().map(|region| history.get_latest(region));
+                let cursors =
+                    latest.map(|set| MemberCursor { number: set.number, link: set.compute_link() });
+                outputs.send(peer, Lane::Control, &Message::MemberCursors(cursors.collect()));
+            }
+        }
+    }
+
+    fn send_sets(&mut self, outputs: &mut Outputs) {
+        let history = self.genesis.get_member_history();
+        for (peer, session) in self.genesis.region_ids().zip(&mut self.sessions) {
+            let Some(session) = session else { continue };
+            for (region, unsent) in self.genesis.region_ids().zip(&mut session.unsent) {
+                for endorsed in history.get_chain(region).iter().take(unsent.end).skip(unsent.start)
+                {
+                    outputs.send(peer, Lane::Control, &Message::MemberSet(endorsed.clone()));
+                    unsent.start += 1;
+                }
+            }
+        }
+    }
+}
+
+impl MemberCursor {
+    /// Returns the numbers that follow the cursor or, if it is on another branch, that lead to it.
+    fn list_missing(&self, history: &MemberHistory, region: RegionId) -> std::ops::Range<usize> {
+        let next_number = (self.number as usize).saturating_add(1);
+        let known = history.get_chain(region).get(self.number as usize);
+        if known.is_some_and(|known| known.set.compute_link() != self.link) {
+            next_number.saturating_sub(MAX_SETS_PER_CURSOR).max(1)..next_number
+        } else {
+            next_number..next_number.saturating_add(MAX_SETS_PER_CURSOR)
+        }
+    }
+}
