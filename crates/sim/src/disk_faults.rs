@@ -38,14 +38,23 @@ impl World {
             let limit = if targets.contains(&address) { trust } else { Trust::Proven };
             self.machines[address].trust.min(limit)
         };
-        let tally: Tally = self
-            .list_replicas(targets[0].region)
-            .filter(|&it| !self.machines[it].is_retired)
-            .map(get_trust)
-            .collect();
-        let tolerated_rollbacks = self.scenario.settings.tolerated_rollbacks;
+        let (region, tolerated_rollbacks) =
+            (targets[0].region, self.scenario.settings.tolerated_rollbacks);
+        if self.scenario.changes_members
+            && self.is_safety_phase()
+            && self.scenario.replica_count > 1
+        {
+            // These are quorums of any two or more voters, whichever set is or comes into effect.
+            let tally: Tally = self.list_replicas(region).map(get_trust).collect();
+            return tally.behind_count == 0
+                || (tally.behind_count <= tolerated_rollbacks.min(1)
+                    && tally.unverified_count == 0);
+        }
+        let voters = self.list_voters(region);
+        let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);
+        let tally: Tally = live.map(get_trust).collect();
         tally.behind_count <= tolerated_rollbacks
-            && QuorumRule::new(self.scenario.replica_count, tolerated_rollbacks).is_quorum(tally)
+            && QuorumRule::new(voters.len() as u8, tolerated_rollbacks).is_quorum(tally)
     }
 
     pub fn is_losing_power(&self, address: Address) -> bool {

@@ -71,6 +71,8 @@ pub(crate) enum FaultStep {
     /// Restores the first replica, and leaves it alone with the others, which are stale.
     ElectWithRollback(Address, Vec<Address>),
     BeginOutage,
+    /// Sends an operator's command about members, and schedules the next.
+    AdministerMembers,
 }
 
 impl World {
@@ -100,6 +102,7 @@ impl World {
             FaultStep::ElectWithRollback(address, stale) => {
                 self.elect_with_rollback(address, &stale)
             }
+            FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::BeginOutage => self.begin_outage(),
         }
     }
@@ -197,9 +200,9 @@ impl World {
     }
 
     /// Prefers leaders, whose faults have the most consequences.
-    fn draw_target(&mut self) -> Address {
+    pub fn draw_target(&mut self) -> Address {
         let region = self.draw_region();
-        let replica = self.random.draw_index(self.scenario.replica_count.into()) as u8;
+        let replica = self.random.draw_index(self.list_replicas(region).count()) as u8;
         let process = self.machines[Address { region, replica }].process.as_ref();
         let leader = process.and_then(|process| process.replica.service.get_leader());
         Address {

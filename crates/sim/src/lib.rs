@@ -19,6 +19,7 @@ mod faults;
 mod lan;
 mod logs;
 mod machine;
+mod members;
 mod permanent_faults;
 mod phases;
 mod planted;

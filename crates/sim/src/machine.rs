@@ -14,6 +14,7 @@ use crate::check::{Verdict, fail};
 use crate::coverage::Counter;
 use crate::disk::ObservedDisk;
 use crate::faults::FaultStep;
+use crate::members::MemoryKeyStore;
 use crate::process::{Process, Thread, VirtualPorts};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, START_UNIX_MS, World};
@@ -38,6 +39,7 @@ pub(crate) struct Backup {
 
 pub(crate) struct Machine {
     pub signer: Arc<Signer>,
+    pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
@@ -57,6 +59,7 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn new(signer: Signer, index_secret: [u8; 16]) -> Self {
         let mut machine = Self {
+            keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
             disk_fault: None,
@@ -138,12 +141,14 @@ impl World {
             incarnation: self.random.draw_u64(),
         };
         machine.set_clocks(self.now_us);
+        let keys = machine.keys.clone();
         let result = Process::open(config, machine.ports.clone(), self.now_us);
         self.check_warnings(address)?;
         let process = match result {
             Ok(process) => self.machines[address].process.insert(process),
             Err(error) => return self.handle_failure(address, None, &error),
         };
+        process.replica.service.attach_key_store(keys).expect("the key store has no faults");
         let height = process.replica.service.get_status().height;
         self.coverage.count_if(height > 0, Counter::SnapshotLoaded);
         Thread::ALL.into_iter().for_each(|thread| self.wake_thread(address, thread));

@@ -34,6 +34,9 @@ struct Arguments {
     /// Fail a seed after this many events [default: 20 million, more with --exact-timers].
     #[arg(long)]
     max_events: Option<u64>,
+    /// Whether an operator changes replicas, keys and leaders [default: in every third seed].
+    #[arg(long, value_name = "BOOL")]
+    change_members: Option<bool>,
     /// Plant a bug that the checker should find.
     #[arg(long)]
     plant: Option<PlantedBug>,
@@ -62,13 +65,23 @@ fn parse_size(text: &str) -> Result<(u8, u8), String> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, threads, size, outage_hours, exact_timers, max_events, plant, verbose } =
-        Arguments::parse();
+    let Arguments {
+        seeds,
+        threads,
+        size,
+        outage_hours,
+        exact_timers,
+        max_events,
+        change_members,
+        plant,
+        verbose,
+    } = Arguments::parse();
     let options = Options {
         size,
         outage_hours,
         has_exact_timers: exact_timers,
         max_event_count: max_events,
+        changes_members: change_members,
         planted_bug: plant,
         is_verbose: verbose,
     };

@@ -46,7 +46,8 @@ impl World {
     }
 
     pub fn list_live_addresses(&self) -> Vec<Address> {
-        let mut addresses = self.list_addresses();
+        let mut addresses: Vec<_> =
+            self.genesis.region_ids().flat_map(|it| self.list_voters(it)).collect();
         addresses.retain(|&address| !self.machines[address].is_retired);
         addresses
     }
@@ -66,10 +67,10 @@ impl World {
     /// Kills as many random replicas as the others can do without.
     fn retire_minority(&mut self, region: RegionId) {
         self.update_trust(region);
-        let mut candidates: Vec<_> = self.list_replicas(region).collect();
+        let mut candidates = self.list_voters(region);
+        let minority_count = (candidates.len() - 1) / 2;
         self.random.shuffle_items(&mut candidates);
-        for address in candidates.into_iter().take(usize::from(self.scenario.replica_count - 1) / 2)
-        {
+        for address in candidates.into_iter().take(minority_count) {
             self.machines[address].is_retired = true;
             if self.is_tolerable(&[address], Trust::Proven) {
                 tracing::info!(%address, "retired a replica");

@@ -24,6 +24,9 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
         self.run_safety_phase()?;
+        if self.scenario.changes_members {
+            self.settle_members()?;
+        }
         if self.random.draw_bool(1.0 / 3.0) {
             self.begin_permanent_faults();
             self.run_recovery()?;
@@ -42,6 +45,9 @@ impl World {
         self.schedule_event(SECOND_US / 2, Event::Operation);
         let first_fault_us = self.random.draw_uniform(0..=3 * SECOND_US);
         self.schedule_event(first_fault_us, Event::Fault(FaultStep::Generate));
+        if self.scenario.changes_members {
+            self.schedule_event(SECOND_US, Event::Fault(FaultStep::AdministerMembers));
+        }
         if let Some(outage_us) = self.scenario.outage_us.clone() {
             self.schedule_event(outage_us.start, Event::Fault(FaultStep::BeginOutage));
             self.run_until(outage_us.end)?;
@@ -53,6 +59,26 @@ impl World {
         self.run_until(self.scenario.safety_end_us)?;
         self.stop_faults();
         Ok(())
+    }
+
+    /// Waits until no change of members is in progress, or can still be committed.
+    fn settle_members(&mut self) -> Verdict {
+        for address in self.list_addresses() {
+            self.schedule_event(self.now_us, Event::Start(address));
+        }
+        self.wait_for_replies("the operator's commands are answered")?;
+        for region in self.genesis.region_ids() {
+            let requests = vec![Request::Transfer(self.draw_transfer(region))];
+            self.require_operation(
+                region,
+                None,
+                Operation::Submit(requests, ReceiptMode::Individual),
+            );
+        }
+        self.wait_for_replies("every region accepts a write")?;
+        self.wait_until("every member set is endorsed", |world| {
+            world.genesis.region_ids().all(|it| world.checker.get_membership(it).pending.is_none())
+        })
     }
 
     /// Requires all the progress that the permanent faults allow.

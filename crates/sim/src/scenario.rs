@@ -47,6 +47,8 @@ pub struct Options {
     pub has_exact_timers: bool,
     /// The number of events after which the run fails.
     pub max_event_count: Option<u64>,
+    /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
+    pub changes_members: Option<bool>,
     /// A bug that the checker is expected to find.
     pub planted_bug: Option<PlantedBug>,
     /// Prints the faults and the replicas' logs.
@@ -57,6 +59,8 @@ pub struct Options {
 pub(crate) struct Scenario {
     pub region_count: u8,
     pub replica_count: u8,
+    /// Whether an operator changes replicas, keys and leaders.
+    pub changes_members: bool,
     pub settings: Settings,
     /// The end of the safety phase.
     pub safety_end_us: u64,
@@ -88,7 +92,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn generate(random: &mut Random, options: &Options) -> Self {
+    pub fn generate(seed: u64, random: &mut Random, options: &Options) -> Self {
         let (region_count, replica_count) = options.size.unwrap_or(random.choose_weighted(SIZES));
         let outage_hours = random.choose_weighted(&[(0, 96), (4, 2), (24, 2)]);
         let outage_length_us = options.outage_hours.unwrap_or(outage_hours) * HOUR_US;
@@ -104,6 +108,7 @@ impl Scenario {
         Self {
             region_count,
             replica_count,
+            changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),

@@ -95,7 +95,7 @@ impl World {
     }
 
     pub fn start_job(&mut self, job: Job) {
-        let random_replica = self.random.draw_index(self.scenario.replica_count.into()) as u8;
+        let random_replica = self.random.draw_index(self.list_replicas(job.region).count()) as u8;
         let address =
             Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
         let Some(process) = &mut self.machines[address].process else {

@@ -68,7 +68,7 @@ pub(crate) struct World {
 impl World {
     pub fn new(seed: u64, options: &Options) -> Self {
         let mut random = Random::new(seed);
-        let scenario = Scenario::generate(&mut random, options);
+        let scenario = Scenario::generate(seed, &mut random, options);
         tracing::info!(?scenario);
         let (genesis, machines) = create_cluster(&scenario, &mut random);
         let coverage = Coverage::new();
@@ -78,7 +78,7 @@ impl World {
             lan: Lan::new(&scenario),
             wan: Wan::new(&scenario, &mut random),
             workload: Workload::default(),
-            checker: Checker::new(genesis.clone(), coverage.clone()),
+            checker: Checker::new(Arc::new(Genesis::clone(&genesis)), coverage.clone()),
             planted: Planted::new(options.planted_bug),
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
@@ -137,8 +137,10 @@ impl World {
         self.now_us < self.scenario.safety_end_us
     }
 
+    /// Includes learners, and machines that were removed or are yet to be added.
     pub fn list_replicas(&self, region: RegionId) -> impl Iterator<Item = Address> + use<> {
-        (0..self.scenario.replica_count).map(move |replica| Address { region, replica })
+        (0..self.machines.0[region.index()].len() as u8)
+            .map(move |replica| Address { region, replica })
     }
 
     pub fn list_addresses(&self) -> Vec<Address> {

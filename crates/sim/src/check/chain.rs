@@ -171,13 +171,14 @@ impl Checker {
             Request::Issue(item) => books.issue(item.currency, &[(item.account, item.amount)]),
             Request::Redeem(change) => books.redeem(change),
             Request::IssueBulk(bulk) => books.issue(bulk.currency, &bulk.items),
-            // The workload sends only valid commands, and none of them moves money.
-            Request::Administer(_) => Ok(()),
+            // No command moves money, and only those about members can be invalid.
+            Request::Administer(it) => self.execute_action(region, position.height, &it.action),
         };
         let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
         events.push(&Event::Request { request: Cow::Borrowed(request), outcome });
         let Some(key) = request.get_key() else { return Ok(()) };
         let record = Record { request: request.clone(), outcome, position };
+        let chain = &mut self.chains[region.index()];
         if let Some(Record { position: first, .. }) = chain.records.insert(key, record) {
             fail!(Acknowledgement, "{key:?} is at both {first:?} and {position:?}");
         }

@@ -46,6 +46,7 @@ impl Checker {
             Control::CommitGlobalLog(index) => {
                 (latest + 1..=*index).try_for_each(|number| self.commit_checkpoint(region, number))
             }
+            Control::RecordMemberSet(endorsed) => self.record_member_set(region, endorsed),
             Control::RaiseAlarm(alarm) => fail!(Stability, "region {region} raised {alarm:?}"),
             _ => Ok(()),
         }

@@ -8,6 +8,7 @@ mod books;
 mod chain;
 mod channels;
 mod checkpoints;
+mod members;
 mod reads;
 mod writes;
 
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use zledger_types::{Checkpoint, Genesis, Hash, RegionId, Request, RequestKey};
+use zledger_types::{Checkpoint, Genesis, Hash, Membership, RegionId, Request, RequestKey};
 
 use self::chain::Chain;
 use self::channels::Channel;
@@ -102,6 +103,8 @@ pub(crate) struct Invocation {
 pub(crate) struct Checker {
     genesis: Arc<Genesis>,
     chains: Vec<Chain>,
+    /// By region.
+    memberships: Vec<Membership>,
     /// Indexed by source, then by destination.
     channels: Vec<Vec<Channel>>,
     /// Each checkpoint with the root of the global tree that ends at it.
@@ -119,6 +122,7 @@ impl Checker {
         Self {
             chains: genesis.region_ids().map(|_| Chain::default()).collect(),
             channels: vec![vec![Channel::default(); region_count]; region_count],
+            memberships: genesis.region_ids().map(|it| Membership::new(&genesis, it)).collect(),
             checkpoints: Vec::new(),
             attempts: BTreeMap::new(),
             remote_checkpoints: vec![0; region_count],

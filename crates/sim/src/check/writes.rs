@@ -94,6 +94,7 @@ impl Checker {
         require!(Some(&actual) == expected, Accounting, "{actual:?}; expected {expected:?}");
         match receipt.verify(&self.genesis) {
             Ok(()) => Ok(()),
+            Err(_) if self.is_signed_with_pending_key(receipt) => Ok(()),
             Err(error) => fail!(Verifiability, "{receipt:?} is invalid: {error}"),
         }
     }
