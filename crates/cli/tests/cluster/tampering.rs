@@ -9,6 +9,7 @@ use zledger_client::Method;
 use zledger_client::api::{
     Checkpoint, LinkMode, Outcome, OutcomeStatus, Status, TransferRequest, Uuid,
 };
+use zledger_config::layout::{ReplicaFiles, get_replica_directory};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
@@ -365,6 +366,27 @@ async fn drop_without_rehashing_is_detected() {
 #[tokio::test]
 async fn reorder_without_rehashing_is_detected() {
     check_rewrite_without_rehashing("reorder").await;
+}
+
+/// Operators who rewrite their storage would turn the scrub off, so the auditor must not need it.
+/// A drop is left out, because any read of such a block quarantines the replica.
+#[tokio::test]
+async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
+    for alteration in ["edit", "reorder"] {
+        let fixture = start_snapshotted_region().await;
+        for replica in fixture.cluster.topology.list_region_replicas("sg") {
+            let root = fixture.cluster.controller.get_directory();
+            let path = ReplicaFiles::new(&get_replica_directory(root, "sg", replica.index)).config;
+            let config = fs::read_to_string(&path).unwrap();
+            fs::write(path, format!("scrub_bytes_per_second = 0\n{config}")).unwrap();
+        }
+        fixture
+            .restart_region(&format!("dev tamper --dir CLUSTER sg --alteration {alteration}"))
+            .await;
+        fs::remove_dir_all(fixture.directory.path().join("export")).unwrap();
+        fixture.assert_success(EXPORT).await;
+        fixture.assert_finding(REPLAY, &["hash_mismatch"]).await;
+    }
 }
 
 #[tokio::test]
