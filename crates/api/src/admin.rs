@@ -101,24 +101,34 @@ pub struct Credential {
 #[serde(deny_unknown_fields)]
 pub struct LinkSettings {
     /// A link becomes autonomous after this long without a probe reply.
+    #[schema(minimum = 100, maximum = 86_400_000)]
     pub silence_timeout_ms: u64,
     /// A link becomes autonomous when the median round trip exceeds this.
+    #[schema(minimum = 1, maximum = 86_400_000)]
     pub enter_rtt_ms: u64,
     /// The period over which the median round trip is taken.
+    #[schema(minimum = 100, maximum = 86_400_000)]
     pub rtt_window_ms: u64,
     /// The round trip must stay under this during the hold-down.
+    #[schema(minimum = 1, maximum = 86_400_000)]
     pub leave_rtt_ms: u64,
     /// The hold-down without a recent relapse.
+    #[schema(minimum = 0, maximum = 86_400_000)]
     pub hold_down_ms: u64,
     /// Each relapse multiplies the hold-down by this.
+    #[schema(minimum = 1, maximum = 1000)]
     pub hold_down_factor: u64,
     /// The longest hold-down.
+    #[schema(minimum = 0, maximum = 86_400_000)]
     pub max_hold_down_ms: u64,
     /// Each period of this length without a mode change cancels one relapse.
+    #[schema(minimum = 1, maximum = 86_400_000)]
     pub relapse_decay_ms: u64,
     /// An autonomous link that answers probes is flushed when its oldest hold is this old.
+    #[schema(minimum = 1, maximum = 86_400_000)]
     pub flush_age_ms: u64,
     /// The capacity of the outbox for one region, of which one bank gets at most half.
+    #[schema(minimum = 1)]
     pub max_buffered_count: u64,
 }
 

@@ -303,6 +303,10 @@ pub(crate) fn reconcile_checkpoint(published: &PublishedCheckpoint) -> Result<Re
     })
 }
 
+pub(crate) fn render_tally(currency: Currency, tally: zledger_types::Tally) -> api::Tally {
+    api::Tally { count: tally.count, amount: currency.format_amount(tally.amount).into() }
+}
+
 pub(crate) fn render_totals(
     reconciliation: &Reconciliation,
 ) -> BTreeMap<api::Currency, api::Totals> {

@@ -31,6 +31,7 @@ LEDGER_RULES = re.compile(
             "^cursor: ",
             "^(limit|follow): only format=",
             "^to: ",
+            "^body: FF01",
             r"floating point `\d+\.0`",
         )
     )

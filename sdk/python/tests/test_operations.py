@@ -136,3 +136,23 @@ def test_outage_is_visible_in_feed_statement_and_reconciliation(
     proof_path = tmp_path / "proof.json"
     proof_path.write_bytes(bank.fetch_proof("fra", refused.id, checkpoint=report.checkpoint))
     assert "refunded" in run_zledger("audit", "verify-proof", proof_path, "--root", report.root)
+
+
+def test_iso20022_message_settles_once(cluster: LocalCluster) -> None:
+    payer, payee = cluster.open_account("sg", 1, "200"), cluster.open_account("sg", 2)
+    example = (Path(__file__).parents[3] / "examples" / "pacs.008.xml").read_text()
+    message = example.replace("sg:1:1001", payer).replace("fra:17:3003", payee).encode()
+    bank = cluster.create_client("bank-1")
+    for _ in range(2):
+        [payment] = bank.submit_iso20022("sg", message).transactions
+        assert (payment.end_to_end_id, payment.status) == ("INVOICE-4711", "ACSC")
+    assert payment.transfer_id is not None
+    assert bank.get_transfer("sg", payment.transfer_id).amount == Decimal("125.50")
+    assert bank.get_account(payer).available == Decimal("74.50")
+
+    [changed] = bank.submit_iso20022("sg", message.replace(b"125.50", b"1")).transactions
+    assert (changed.status, changed.reason) == ("RJCT", "AM05")
+    miscounted = bank.submit_iso20022("sg", message.replace(b"<NbOfTxs>1", b"<NbOfTxs>2"))
+    assert (miscounted.group_status, miscounted.group_reason) == ("RJCT", "AM18")
+    with pytest.raises(RefusedError, match="FF01"):
+        bank.submit_iso20022("sg", b"<Document>")

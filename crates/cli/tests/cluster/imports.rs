@@ -102,6 +102,7 @@ async fn ambiguous_file_is_named_and_sends_nothing() {
         ("sg:1:1,sg:2:1,5,JPY,1.23457E+15", "reference = \"1.23457E+15\""),
         ("sg:1:1,sg:2:1,5.5,JPY,", "JPY has at most 0 decimals"),
         ("sg:1:1,xx:2:1,5,JPY,", "credit_account = \"xx:2:1\""),
+        ("sg:1:1,sg:9:1,5,JPY,", "line 3: credit_account = \"sg:9:1\": the ledger has no such"),
         ("sg:1:1,sg:2:1,1.00,JPY,", "identical to line 2"),
         ("Total,,1,,", "debit_account = \"Total\""),
     ] {

@@ -3,11 +3,11 @@
 use zledger_api as api;
 use zledger_types::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
-    StatementSection, Tally,
+    StatementSection,
 };
 
 use super::{FeedCursors, encode_statement_cursor};
-use crate::render::{Renderer, convert_reason, convert_time};
+use crate::render::{Renderer, convert_reason, convert_time, render_tally};
 
 impl Renderer {
     /// Renders `entries`, which follow `after_sequence`.
@@ -100,14 +100,10 @@ fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
 
 /// Returns `None` before the end of the statement.
 fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
-    let render_tally = |Tally { count, amount }| api::Tally {
-        count,
-        amount: cursor.currency.format_amount(amount).into(),
-    };
     (cursor.section == StatementSection::End).then(|| api::StatementTotals {
-        credits: render_tally(cursor.credits),
-        debits: render_tally(cursor.debits),
-        open_holds: render_tally(cursor.open_holds),
+        credits: render_tally(cursor.currency, cursor.credits),
+        debits: render_tally(cursor.currency, cursor.debits),
+        open_holds: render_tally(cursor.currency, cursor.open_holds),
     })
 }
 

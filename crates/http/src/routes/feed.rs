@@ -34,6 +34,7 @@ pub(crate) struct FeedQuery {
     /// The `cursor` of the last event that was processed. Absent or empty for the start.
     cursor: Option<String>,
     /// The bank. Defaults to the caller, and is required of the auditor and the operator.
+    #[param(minimum = 1, maximum = 16383)]
     bank: Option<u16>,
     /// The most events in a page, by default 1,000. Only for `format=json`.
     #[param(minimum = 1, maximum = 8192)]

@@ -8,8 +8,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use zledger_api::{self as api, ProblemCode};
 use zledger_types::{
-    BankFlows, BankId, BankReport, Corridor, Currency, LinkMode, Principal, PublishedCheckpoint,
-    Tally,
+    BankFlows, BankId, BankReport, Corridor, LinkMode, Principal, PublishedCheckpoint,
 };
 
 use super::{Caller, Shared};
@@ -18,7 +17,8 @@ use crate::{
     decode::Query,
     error::{Error, Result},
     render::{
-        Renderer, convert_reason, convert_time, encode_json, reconcile_checkpoint, render_totals,
+        Renderer, convert_reason, convert_time, encode_json, reconcile_checkpoint, render_tally,
+        render_totals,
     },
     service::Service,
 };
@@ -50,7 +50,7 @@ pub(crate) async fn get_reconciliation<B: Backend>(
     Extension(principal): Caller,
     Query(query): Query<ReportQuery>,
 ) -> Result<Response> {
-    let bank = select_bank(&service.renderer, principal, query.bank.map(BankId))?;
+    let bank = select_bank(&service, principal, query.bank).await?;
     let report = service.backend.read_bank_report(bank).await?;
     let timeout = if query.wait_for_checkpoint { COVERAGE_TIMEOUT } else { Duration::ZERO };
     let (published, is_covered) = wait_for_coverage(&service, &report, timeout).await?;
@@ -71,21 +71,22 @@ pub(crate) async fn get_reconciliation<B: Backend>(
     }))
 }
 
-fn select_bank(
-    renderer: &Renderer,
+/// Returns the only bank to report, or `None` for all.
+async fn select_bank<B: Backend>(
+    service: &Service<B>,
     principal: Principal,
-    requested: Option<BankId>,
+    requested: Option<u16>,
 ) -> Result<Option<BankId>> {
     match (principal, requested) {
-        (Principal::Bank(own), Some(other)) if own != other => {
+        (Principal::Bank(own), Some(other)) if own.0 != other => {
             let detail = format!("bank {own} may read only its own report");
             Err(Error::for_field(ProblemCode::Forbidden, "bank", other, detail))
         }
         (Principal::Bank(own), _) => Ok(Some(own)),
-        (_, Some(bank)) if !renderer.genesis.has_bank(bank) => {
-            Err(Error::for_invalid_field("bank", bank, "the ledger has no such bank"))
+        (_, Some(_)) => {
+            service.validate(principal, |it| it.resolve_sender(requested)).await.map(Some)
         }
-        _ => Ok(requested),
+        (_, None) => Ok(None),
     }
 }
 
@@ -140,8 +141,4 @@ fn render_bank_flows(renderer: &Renderer, row: &BankFlows) -> api::BankReport {
             held_since: convert_time(hold.time_ms),
         }),
     }
-}
-
-fn render_tally(currency: Currency, tally: Tally) -> api::Tally {
-    api::Tally { count: tally.count, amount: currency.format_amount(tally.amount).into() }
 }

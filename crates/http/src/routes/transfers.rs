@@ -24,6 +24,7 @@ use crate::{
 #[into_params(parameter_in = Query)]
 pub(crate) struct TransferQuery {
     /// The sending bank. Defaults to the caller.
+    #[param(minimum = 1, maximum = 16383)]
     bank: Option<u16>,
 }
 
@@ -32,6 +33,7 @@ pub(crate) struct TransferQuery {
 #[into_params(parameter_in = Query)]
 pub(crate) struct ProofQuery {
     /// The sending bank. Defaults to the caller.
+    #[param(minimum = 1, maximum = 16383)]
     bank: Option<u16>,
     /// The checkpoint to prove against. Defaults to the latest.
     checkpoint: Option<u64>,

@@ -1,6 +1,7 @@
 """The pacs.002 status report that answers an ISO 20022 message."""
 
 from dataclasses import dataclass, field
+from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError
 
 from defusedxml import DefusedXmlException, ElementTree
@@ -14,6 +15,7 @@ class TransactionStatus:
 
     end_to_end_id: str | None
     uetr: str | None
+    transfer_id: UUID | None
     status: str | None
     reason: str | None
     detail: str
@@ -46,9 +48,11 @@ def parse_status_report(xml: bytes) -> StatusReport:
 
 
 def _parse_transaction(element: Element) -> TransactionStatus:
+    transfer_id = element.findtext("{*}ClrSysRef")
     return TransactionStatus(
         end_to_end_id=element.findtext("{*}OrgnlEndToEndId"),
         uetr=element.findtext("{*}OrgnlUETR"),
+        transfer_id=UUID(transfer_id) if transfer_id else None,
         status=element.findtext("{*}TxSts"),
         reason=element.findtext("{*}StsRsnInf/{*}Rsn/{*}Cd"),
         detail="".join(item.text or "" for item in element.iterfind("{*}StsRsnInf/{*}AddtlInf")),

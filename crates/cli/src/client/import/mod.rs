@@ -21,7 +21,7 @@ use zledger_client::{
     api::{self, BatchReply},
 };
 use zledger_config::load_trust_root;
-use zledger_types::{Currency, Genesis};
+use zledger_types::{BankId, Currency, Genesis};
 
 use self::table::{parse_cell, read_text};
 use super::Options;
@@ -100,8 +100,11 @@ fn load_genesis(options: &Options) -> Result<Genesis> {
     Ok(load_trust_root(&options.load_cluster_file()?.trust_root)?)
 }
 
+/// Accepts any bank, because the trust root lists only the founding ones.
 fn parse_account(genesis: &Genesis, column: &str, cell: &str) -> Result<api::AccountId> {
-    parse_cell(column, cell, |text| genesis.parse_account_id(text).map(|_| text.into()))
+    parse_cell(column, cell, |text| {
+        genesis.parse_account_id_with(text, BankId::is_valid_member).map(|_| text.into())
+    })
 }
 
 fn parse_currency(cell: &str) -> Result<Currency> {

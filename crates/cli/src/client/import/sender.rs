@@ -15,6 +15,7 @@ use zledger_client::{
     Client, Error,
     api::{BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Reason, TransferRequest},
 };
+use zledger_types::{BankId, Genesis};
 
 use super::{FileArguments, Item, Options, Rows};
 
@@ -136,6 +137,25 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
 }
 
 impl Sender<'_, TransferRequest> {
+    /// Fails if a payee's bank is not a member, which would fail the payer's whole batch.
+    pub async fn check_payee_banks(&self, genesis: &Genesis, lines: &[u64]) -> Result<()> {
+        for lane in &self.lanes {
+            let get_payee = |index: usize| &self.items[index].credit_account;
+            let is_new = |&index: &usize| genesis.parse_account_id(get_payee(index)).is_err();
+            let mut indexes = lane.row_indexes.iter().copied().filter(is_new).peekable();
+            let Some(&first_index) = indexes.peek() else { continue };
+            let region = self.items[first_index].debit_account.get_region();
+            let banks = lane.client.get_directory(region).await?.banks;
+            let is_member = |bank: BankId| banks.iter().any(|member| member.bank == bank.0);
+            for (index, payee) in indexes.map(|index| (index, get_payee(index))) {
+                (genesis.parse_account_id_with(payee, is_member)).with_context(|| {
+                    format!("line {}: credit_account = {payee:?}", lines[index])
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the indexes of the rows whose ids the ledger has recorded.
     pub async fn find_recorded_rows(&self) -> Result<Vec<usize>> {
         let progress = self.create_progress_bar("Looking for earlier imports");

@@ -62,6 +62,7 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
         parse_rows(&table, genesis, &arguments)
     })?;
     let sender = Sender::new(options, &rows)?;
+    sender.check_payee_banks(&genesis, &rows.lines).await.context("nothing was sent")?;
     let marker = (!has_ids && arguments.label.is_none()).then(|| {
         let directory = options.get_state_directory(arguments.state_directory.clone());
         UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items)
