@@ -133,10 +133,17 @@ pub(crate) async fn get_proof<B: Backend>(
     let id = parse_transfer_id(&id)?;
     let sender = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
     // This check comes first, because even an error of the prover can reveal that the id exists.
-    if matches!(principal, Principal::Bank(bank) if bank != sender) {
-        read_transfer(&*service.backend, principal, sender, id).await?;
-    }
+    let is_receiver = matches!(principal, Principal::Bank(bank) if bank != sender);
+    let readable = match is_receiver {
+        true => Some(read_transfer(&*service.backend, principal, sender, id).await?.transfer),
+        false => None,
+    };
     let proof = service.backend.prove_transfer(sender, id, query.checkpoint).await?;
+    // The sender may have used the id in this region meanwhile, and that transfer takes precedence.
+    let proven = proof.proof.steps.first().and_then(|step| step.event.get_transfer());
+    if readable.is_some_and(|readable| proven != Some(&readable)) {
+        return Err(report_unknown_transfer(sender, id));
+    }
     Ok(encode_json(&service.renderer.render_proof(&proof)?))
 }
 
@@ -147,10 +154,14 @@ async fn read_transfer(
     id: TransferId,
 ) -> Result<TransferRecord> {
     let record = backend.read_transfers(sender, vec![id]).await?.pop().flatten();
-    record.filter(|record| can_read_transfer(principal, record)).ok_or_else(|| {
-        let detail = format!("this region has no such transfer from bank {sender}");
-        Error::for_field(ProblemCode::NotFound, "id", id, detail)
-    })
+    record
+        .filter(|record| can_read_transfer(principal, record))
+        .ok_or_else(|| report_unknown_transfer(sender, id))
+}
+
+fn report_unknown_transfer(sender: BankId, id: TransferId) -> Error {
+    let detail = format!("this region has no such transfer from bank {sender}");
+    Error::for_field(ProblemCode::NotFound, "id", id, detail)
 }
 
 fn parse_transfer_id(text: &str) -> Result<TransferId> {

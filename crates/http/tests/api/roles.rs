@@ -100,6 +100,19 @@ async fn other_banks_cannot_tell_that_a_transfer_exists() {
 }
 
 #[tokio::test]
+async fn receiver_gets_no_proof_of_a_transfer_that_replaced_the_authorized_one() {
+    let cluster = Cluster::start();
+    let [sender, receiver] = ["bank-1", "bank-2"].map(|it| cluster.create_client(it));
+    let [received, other] = ["sg:2:1", "sg:1:2"].map(|payee| build_transfer("sg:1:1", payee));
+    for request in [&received, &other] {
+        sender.send_transfer(request).await.unwrap();
+    }
+    cluster.lock_state("sg").proven_id = Some(other.id.into());
+    let error = receiver.get_proof("sg", received.id, Some(1), None).await.unwrap_err();
+    assert!(error.to_string().contains("HTTP 404"), "{error}");
+}
+
+#[tokio::test]
 async fn certificate_of_another_authority_fails_the_handshake() {
     let (cluster, other_cluster) = (Cluster::start(), Cluster::start());
     let foreign = other_cluster.file.credentials["bank-1"].clone();

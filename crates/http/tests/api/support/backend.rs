@@ -30,6 +30,8 @@ pub struct RegionState {
     pub failures: VecDeque<ServiceError>,
     /// While this is set, its bank's submissions wait.
     pub blocked_bank: watch::Sender<Option<BankId>>,
+    /// If set, every proof is of this transfer instead of the requested one.
+    pub proven_id: Option<TransferId>,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -208,6 +210,7 @@ impl Backend for MemoryBackend {
         id: TransferId,
         checkpoint: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
+        let id = self.lock_state().proven_id.unwrap_or(id);
         let record = self.lock_state().find_transfer(bank, id);
         let record = record.ok_or(ServiceError::NotFound("no such transfer".into()))?;
         let Receipt { header, mut events, .. } = self.create_receipt(bank, record.position).await?;
