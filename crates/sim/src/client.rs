@@ -32,7 +32,7 @@ pub(crate) enum Reply {
     Transfer(Option<TransferRecord>),
     Remote(RemoteAccount),
     Checkpoint(PublishedCheckpoint),
-    Proof(PublishedProof),
+    Proof(Box<PublishedProof>),
     Error(ServiceError),
 }
 
@@ -118,7 +118,7 @@ async fn execute(
         }
         Operation::ReadCheckpoint => Reply::Checkpoint(service.read_checkpoint(None).await?),
         Operation::Prove(key) => {
-            Reply::Proof(service.prove_transfer(key.bank, key.id, None).await?)
+            Reply::Proof(Box::new(service.prove_transfer(key.bank, key.id, None).await?))
         }
     })
 }
