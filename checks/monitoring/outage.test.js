@@ -313,6 +313,7 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
     const pattern = /is settled.*read from fra, sg, va.*hold\s+sg.*credit\s+fra.*release\s+sg/s;
     assert.match(await lookUpTransfer(heldTransfer.id, "1"), pattern);
   });
+  assert.doesNotMatch(await page.innerText("body"), /undefined|NaN|\bnull\b/);
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     page.getByText("Download the proof").click(),

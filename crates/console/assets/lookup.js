@@ -73,8 +73,8 @@ function createVerifiedProof(transfer, { proven, root_sources, document }) {
   const rows = proven.steps.map((step) => [
     step.kind,
     step.region,
-    formatCount(step.height),
-    String(step.index),
+    step.height === undefined ? "by its certified head" : formatCount(step.height),
+    formatCount(step.index),
   ]);
   const download = Object.assign(createElement("a", "", "Download the proof"), {
     download: `proof-${transfer.id}.json`,

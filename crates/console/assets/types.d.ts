@@ -104,7 +104,7 @@ export interface Verified {
     checkpoint: number;
     root: string;
     status: string;
-    steps: (Position & { kind: string })[];
+    steps: { kind: string; region: string; height?: number; index?: number }[];
     unavailable_regions: string[];
   };
   root_sources: string[];
