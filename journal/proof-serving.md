@@ -44,7 +44,9 @@ threads over 4,076 proofs, one run each. The 32 cores had a load average of 35 f
 | With stored subtree roots, and during the ReadIndex | 1.05 ms | 4.2 to 4.5 ms | 25 to 45 ms | 8.7 ms | 31 to 33 ms |
 
 The tails are the machine's: they follow those of local transfers. No proof failed or lacked a step,
-also with all links cut.
+also with all links cut. A run with 1.8 million backlog transfers and nine samples of about 300
+proofs had a p50 of 1.6 to 1.9 ms and a p99 of 2.9 to 6.8 ms while local p50 was under 2 ms. Its
+repetition, with local p50 at 14 to 23 ms, had a p99 of 39 to 107 ms.
 
 - **Subtree roots** account for the CPU time. A block's record keeps the root of every 128 events,
   which execution has computed anyway, so a path hashes at most 255 events instead of the whole block.
@@ -54,6 +56,13 @@ also with all links cut.
   checkpoint needs no ReadIndex.
 - The release is found by a binary search over one item per release event, and the parcel by one over
   the parcels. What is left is mostly reading and decoding two blocks.
+
+## Export
+
+Pages are encoded on a thread with a nice value of 5, within the existing limit of half a core. In
+the two runs above, local p99 during an export was 1.0 to 2.0 times the baseline's, but phases without
+one ranged from 0.2 to 1.9. So the machine was too busy to show the effect of the export or of the
+priority.
 
 ## Found in review
 
