@@ -107,7 +107,9 @@ class Cluster:
             cafile=self._directory / self._cluster_file["ca_certificate"]
         )
         credential = self._cluster_file["credentials"][f"bank-{bank}"]
-        context.load_cert_chain(*(self._directory / credential[it] for it in ("certificate", "key")))
+        context.load_cert_chain(
+            *(self._directory / credential[it] for it in ("certificate", "key"))
+        )
         url = urlsplit(self._cluster_file["regions"][get_region(bank)]["replicas"][0]["url"])
         connection = http.client.HTTPSConnection(
             url.netloc, context=context, timeout=TIMEOUT_SECONDS
@@ -123,7 +125,9 @@ class Cluster:
         """Return the codes of the message and of each payment, such as `RJCT AM04`."""
         report = self._validate(self.send_request(bank, "/v1/iso20022", message), "pacs.002.001.10")
         return [
-            " ".join(it.text or "" for it in item.iter() if it.tag.endswith(("GrpSts", "TxSts", "}Cd")))
+            " ".join(
+                it.text or "" for it in item.iter() if it.tag.endswith(("GrpSts", "TxSts", "}Cd"))
+            )
             for item in report[0][1:]
         ]
 
@@ -212,7 +216,9 @@ def check_statements(cluster: Cluster) -> None:
     """Each statement is valid, adds up, and closes at what the samples moved."""
     for reference in ("", "<&>\ufffe", f"{'x' * 40} [pacs.008 digest=0 uetr={uuid.UUID(int=1)}]"):
         for payer, payee in (("sg:1:1", "sg:2:1"), ("sg:2:1", "sg:1:1")):
-            cluster.run_command("transfer", "send", payer, payee, "1", "EUR", "--reference", reference)
+            cluster.run_command(
+                "transfer", "send", payer, payee, "1", "EUR", "--reference", reference
+            )
     for bank in BICS:
         for currency in CURRENCIES:
             account = get_account(bank, currency)

@@ -36,7 +36,8 @@ impl Camt053Encoder {
     fn write_summary(&mut self, writer: &mut XmlWriter<'_>, summary: &StatementSummary) {
         (self.currency, self.is_closed) = (summary.currency.to_string(), summary.is_closed);
         let start = summary.from.unwrap_or(Timestamp::UNIX_EPOCH).to_string();
-        let end = summary.to.filter(|_| summary.is_closed).unwrap_or(self.request_time).to_string();
+        let end = summary.to.filter(|_| summary.is_closed);
+        let end = end.map_or_else(|| format!("{:.3}", self.request_time), |end| end.to_string());
         let direction = summary.direction.map_or("", get_indicator);
         let id = hash_ids(&["camt.053", &summary.account, &start, &end, direction]);
         let id = Uuid::from(id).simple().to_string();

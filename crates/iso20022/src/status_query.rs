@@ -3,7 +3,7 @@
 //! A payment that is not found is never reported as rejected. It may be on its way, in another
 //! region, or recorded under an id that the query omits.
 
-use zledger_types::{TransferId, TransferRecord};
+use zledger_types::{MAX_BATCH_SIZE, TransferId, TransferRecord};
 
 use crate::identification::{PaymentType, derive_fallback_id, read_id};
 use crate::payment::list_transactions;
@@ -17,7 +17,7 @@ use crate::{
 pub struct StatusQuery {
     ids: PaymentIds,
     original: Option<MessageHeader>,
-    /// Each id that the payment can have.
+    /// Each id that the payment can have. Empty if the query gives too little to derive one.
     candidate_ids: Vec<TransferId>,
     /// Ids that exist only if several payments match the query.
     repeat_ids: Vec<TransferId>,
@@ -32,6 +32,11 @@ impl StatusQuery {
     /// Answers the query from the `records` that exist for [`Self::list_transfer_ids`].
     pub fn create_report(self, records: &[TransferRecord]) -> TransactionReport {
         let (status, transfer_id) = match records {
+            [] if self.candidate_ids.is_empty() => {
+                let detail =
+                    "a TxInf needs OrgnlUETR, OrgnlTxId, or OrgnlEndToEndId with OrgnlGrpInf";
+                (PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(detail)), None)
+            }
             [] => {
                 let detail = "this region has no payment with these ids; resending it is safe";
                 (PaymentStatus::Unknown(ReasonCode::PaymentNotReceived.with_detail(detail)), None)
@@ -51,14 +56,18 @@ impl StatusQuery {
 }
 
 pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>, StatusReason> {
-    let groups: Vec<_> = message.list_children("OrgnlGrpInf").collect();
-    let default_group = if let [group] = groups[..] { Some(read_group(group)?) } else { None };
+    let groups = message.list_children("OrgnlGrpInf").map(read_group);
+    let groups = groups.collect::<Result<Vec<_>, _>>()?;
+    if message.list_children("TxInf").next().is_none() && !groups.is_empty() {
+        // The ledger has no index of messages. A rejection could be taken for that of the payments.
+        let create = |group| create_query(PaymentIds::default(), Some(group));
+        return Ok(groups.into_iter().take(MAX_BATCH_SIZE).map(create).collect());
+    }
+    let default_group = groups.first().filter(|_| groups.len() == 1);
     let read_query = |transaction: &Element| {
         let group = transaction.find("OrgnlGrpInf")?.map(read_group).transpose()?;
-        create_query(
-            PaymentIds::read(transaction, "Orgnl")?,
-            group.or_else(|| default_group.clone()),
-        )
+        let ids = PaymentIds::read(transaction, "Orgnl")?;
+        Ok(create_query(ids, group.or_else(|| default_group.cloned())))
     };
     list_transactions(message, "TxInf")?.into_iter().map(read_query).collect()
 }
@@ -68,10 +77,7 @@ fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
     Ok(MessageHeader { id: require_id("OrgnlMsgId")?, name: require_id("OrgnlMsgNmId")? })
 }
 
-fn create_query(
-    ids: PaymentIds,
-    original: Option<MessageHeader>,
-) -> Result<StatusQuery, StatusReason> {
+fn create_query(ids: PaymentIds, original: Option<MessageHeader>) -> StatusQuery {
     let name = original.as_ref().map_or("", |original| &original.name);
     let named_type = PaymentType::ALL.into_iter().find(|it| name.starts_with(it.as_str()));
     let (mut candidate_ids, mut repeat_ids) = (Vec::new(), Vec::new());
@@ -87,12 +93,8 @@ fn create_query(
                 ));
                 repeat_ids.push(derive_fallback_id(payment_type, &original.id, end_to_end_id, 1));
             }
-            _ => {
-                return Err(ReasonCode::InvalidFileFormat.with_detail(
-                    "TxInf needs OrgnlUETR, OrgnlTxId, or OrgnlEndToEndId with OrgnlGrpInf",
-                ));
-            }
+            _ => {}
         }
     }
-    Ok(StatusQuery { ids, original, candidate_ids, repeat_ids })
+    StatusQuery { ids, original, candidate_ids, repeat_ids }
 }

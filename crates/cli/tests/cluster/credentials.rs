@@ -14,7 +14,7 @@ use zledger_testbed::Isolation;
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
 
 /// Has a new key in the directory `name` signed for `role`, and lists it in the cluster file.
-async fn create_credential(cluster: &TestCluster, name: &str, role: &str) -> Client {
+pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) -> Client {
     cluster.run_text(&format!("certificate request --client {role} --directory {name}")).await;
     cluster
         .run_text(&format!("certificate sign {name}/{role}.csr --client {role} --authority ."))

@@ -1,5 +1,6 @@
 //! ISO 20022 messages settle through the directory, once, and only on the sender's accounts.
 
+mod new_bank;
 mod payment;
 mod statements;
 

@@ -82,6 +82,7 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
     let mut transfers = create_transfers(edit_message(&[]));
     assert_eq!(answer_query(&by_uetr, &[]), "PDNG AG09");
     assert_eq!(answer_query(&by_uetr, &transfers), "ACSC");
+    assert_eq!(answer_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
 
     let cover = edit_message(&[("FIToFICstmrCdtTrf", "FICdtTrf"), ("pacs.008", "pacs.009")]);
     transfers.extend(create_transfers(cover));
@@ -113,4 +114,13 @@ fn a_report_keeps_text_and_has_a_group_status() {
     assert_eq!(summary.transactions[0].original_id, "<a> & b");
     assert_eq!(summary.transactions[1].reason.as_deref(), Some("AM12"));
     assert_eq!(summary.transactions[1].detail.as_deref(), Some(reason.detail.trim_end()));
+}
+
+#[test]
+fn a_query_for_a_whole_message_is_not_rejected() {
+    let message = "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><OrgnlGrpInf><OrgnlMsgId>M\
+                   </OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf></FIToFIPmtStsReq>";
+    let body = parse_message(message.as_bytes()).unwrap().body;
+    let Ok(Body::StatusQueries(mut queries)) = body else { panic!("{body:?}") };
+    assert_eq!(format_status(&queries.remove(0).create_report(&[]).status), "PDNG NARR");
 }
