@@ -45,9 +45,11 @@ The test pauses the followers, lets bank 1 and then bank 2 fill their shares, an
 arrival order, bank 1 got heights 19 to 36 and bank 2 got 37 to 44. With the fair queue, bank 2's
 fourth batch precedes bank 1's ninth.
 
-The outbox is still shared. A share for each bank needs a replicated count for each bank and
-destination, and would refuse a lone bank at half of the configured limit. A mixed batch is refused
-whole, so that a 429 always means that the request changed nothing.
+The outbox was at first shared, and one bank could fill it. The state machine now counts each bank's
+unresolved holds in an array indexed by bank, which costs one increment for each hold and one decrement
+for each release. A lone bank is refused at half of the limit; a fixed share for each of 14 banks
+would refuse it at 7%. The request itself counts, or one batch could take all that is free. A mixed
+batch is refused whole, so that a 429 always means that the request changed nothing.
 
 ## Slow reads
 

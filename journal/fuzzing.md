@@ -74,5 +74,8 @@ with a load average near 80, and started from the corpus of earlier runs with 2,
 - These runs are short. The message targets had a few thousand executions, far from saturation.
 - `data_directory` only opens a replica. Reading a history whose derived records are false under valid
   checksums is not fuzzed.
-- No target covers the auditor's export and evidence files, the routes that serve them, the log's
-  salvage on its own, the 24-byte WAN hello, or the length prefix of a TCP frame.
+- The targets for exports, evidence, log salvage, the WAN hello and the TCP frame prefix have run only
+  on seeded inputs (4,500 to 75,000 each), with no panic. No target covers the routes that serve exports.
+- `log_salvage` first required every entry of a repaired log to be readable. Seed 1131 refuted that: a
+  sealed segment that was edited under a valid checksum counts as intact. The read fails with an
+  error, which is all that the fault model promises for a forged checksum.

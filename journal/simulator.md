@@ -66,3 +66,4 @@ The two exemptions above are gone: a write over a dead link is excused only if t
 |---|---|---|---|
 | 100000..110000, before the last two fixes | 4, listed above | 423 ms | 499 s |
 | 200000..210000, after all fixes | 0 | 380 ms | 318 s |
+| 610000..612000, with the limits and without the exemptions | 0 | 392 ms | 78 s on 10 threads |

@@ -86,8 +86,9 @@ Single runs of a development build, on a 32-core machine shared with compile job
 ## Limits
 
 - No repair or rebuild was timed on a large history.
-- The scrub's position is not stored. A replica that restarts more often than a pass takes never
-  verifies its later stages.
+- The scrub's position is stored after each MiB, without a sync, so a replica that restarts more often
+  than that makes no progress. The first version named the file like a derived one, whose header
+  the scrub checks; 33 of 2,000 simulator seeds then reported damage after a restart.
 - A leader can send a rewritten entry to a follower before its scrub reaches it. That follower then
   diverges and is quarantined too. Lookups of more than 16 ids also read blocks without hashing them.
 - An attestation is signed with the replica's key, so the chain proves access to that host, and

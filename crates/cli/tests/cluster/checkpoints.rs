@@ -87,6 +87,28 @@ async fn remote_reads_work_during_an_outage_and_their_checkpoint_never_decreases
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
+    let cluster = start_funded_cluster(5).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let (holders, survivors) = replicas.split_at(2);
+    let clients = survivors.iter().map(|replica| cluster.pin_client("bank-1", replica)).collect();
+    let mut reader = RemoteReader { clients, highest_checkpoint: 0 };
+    write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
+    for account in ["fra:1:2", "va:1:2"] {
+        wait_for_remote_read(&cluster, "sg", account, |account| account.available == "1").await;
+    }
+
+    cluster.kill_replicas(holders).await;
+    write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
+    wait_until("the remote reads advance", async || reader.read_everywhere().await == [2; 6]).await;
+
+    cluster.restart_replicas(holders).await;
+    write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
+    wait_until("they advance again", async || reader.read_everywhere().await == [3; 6]).await;
+    cluster.check_invariants().await;
+}
+
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself
 /// keeps the checkpoint number from decreasing.
 struct RemoteReader {
