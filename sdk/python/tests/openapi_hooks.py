@@ -30,7 +30,7 @@ LEDGER_RULES = re.compile(
             "^(first|heights|old_sizes): expected 1 to",
             "^cursor: ",
             "^(limit|follow): only format=",
-            "^to: ",
+            "^from: expected at most",
             "^body: FF01",
             r"floating point `\d+\.0`",
         )

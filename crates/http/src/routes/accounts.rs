@@ -165,8 +165,9 @@ async fn change_account<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ChangeAccount)?;
     let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
+    let is_absent = matches!(body.trim_ascii(), b"" | b"null");
     let request: api::StatusChangeRequest =
-        if body.is_empty() { Default::default() } else { decode_json(body)? };
+        if is_absent { Default::default() } else { decode_json(body)? };
     let change_id = request.id.unwrap_or_else(api::Uuid::new_v4);
     let is_by_operator = principal == Principal::Operator;
     let change = StatusChange { id: change_id.into(), account, action, is_by_operator };

@@ -13,6 +13,7 @@ use axum::{
 };
 use bytes::Bytes;
 use jiff::Timestamp;
+use utoipa::ToSchema;
 use zledger_api::{ProblemCode, Uuid};
 use zledger_iso20022::{
     Body, CONTENT_TYPE, Instruction, Message, MessageError, Payment, PaymentStatus, Route, Router,
@@ -35,12 +36,18 @@ use crate::{
 /// The transfer that the ledger has under a payment's id, unless that is another type of request.
 type Recorded = Option<(Transfer, Status)>;
 
+/// The bytes of an XML document, in the encoding that it declares.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only the description uses it")]
+struct XmlDocument(Bytes);
+
 /// Settles a pacs.008 or pacs.009, or answers a pacs.028. A resend returns each payment's current
 /// status. A document without a readable `MsgId` gets a problem document.
 #[utoipa::path(
     post, path = "/v1/iso20022",
     request_body(
-        content = String, content_type = "application/xml",
+        content = inline(XmlDocument), content_type = "application/xml",
         description = "One message, with or without an envelope and `AppHdr`"
     ),
     responses((
