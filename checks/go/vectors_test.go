@@ -23,6 +23,8 @@ type vector struct {
 	FirstIndex                                    uint64       `json:"first_index"`
 	Leaves, Proof                                 []hexHash
 	Receipt, Checkpoint, Evidence                 []byte
+	Head                                          []byte
+	Sets                                          [][]byte
 	Document                                      proofDocument
 }
 
@@ -154,6 +156,28 @@ func TestEvidenceVectors(t *testing.T) {
 		index, kind, err := root.verifyEvidence(v.Evidence)
 		if err == nil {
 			requireEqual(t, "the fault", root.Regions[index].Name+" "+kind, v.Region+" "+v.Kind)
+		}
+		return err
+	})
+}
+
+func TestMemberSetVectors(t *testing.T) {
+	checkVerdicts(t, "member-sets.json", func(t *testing.T, _ *trustRoot, v vector) (err error) {
+		root := loadTrustRoot(t, vectorDirectory)
+		for _, data := range v.Sets {
+			if err := root.addMemberSet(data); err != nil {
+				return err
+			}
+		}
+		switch {
+		case v.Receipt != nil:
+			err = root.verifyReceipt(v.Receipt)
+		case v.Head != nil:
+			var decoded certifiedHead
+			requireSuccess(t, decodeValue(v.Head, &decoded))
+			err = root.verifyCertifiedHead(&decoded)
+		case v.Evidence != nil:
+			_, _, err = root.verifyEvidence(v.Evidence)
 		}
 		return err
 	})

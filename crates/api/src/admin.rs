@@ -65,6 +65,32 @@ pub enum AdminAction {
         #[schema(min_items = 1)]
         changes: Vec<crate::DirectoryChange>,
     },
+    /// Adds a replica that only copies the log. Only the leader takes this and the following
+    /// actions, and only if the region keeps a majority; other replicas answer 503.
+    AddLearner {
+        /// From the new replica's `POST /v1/admin/enrollments`.
+        enrollment: String,
+    },
+    /// Makes the learner a voter, if it has caught up.
+    PromoteLearner {
+        /// Its index.
+        replica: u8,
+    },
+    /// Removes a voter or the learner for good.
+    RemoveReplica {
+        /// Its index.
+        replica: u8,
+    },
+    /// Replaces a replica's signing key.
+    RotateKey {
+        /// From that replica's `POST /v1/admin/enrollments`.
+        enrollment: String,
+    },
+    /// Makes the leader hand over.
+    TransferLeadership {
+        /// The new leader. The default is the follower with the longest log.
+        replica: Option<u8>,
+    },
 }
 
 /// A region's present settings.

@@ -1,6 +1,7 @@
 //! The connection to a cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
@@ -10,6 +11,9 @@ use zledger_types::{Genesis, Receipt, RegionId, SignedStatement};
 use crate::readable::get_region_name;
 use crate::remote::Remote;
 use crate::{Failure, Finding, Witness};
+
+/// An unreachable region delays the verification of the others' receipts by this long.
+const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A cluster's replicas, and the trust root against which their replies are verified.
 pub struct Cluster {
@@ -41,6 +45,21 @@ impl Cluster {
     /// The trust root.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Adds the member sets of every region that answers to [`Self::genesis`].
+    pub async fn update_member_sets(&self) -> Result<(), Failure> {
+        let update_region = async |region| {
+            let remote = self.get_region(region);
+            let client =
+                remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
+            Remote { client, ..remote }.update_member_sets().await
+        };
+        let results = join_all(self.genesis.region_ids().map(update_region)).await;
+        results
+            .into_iter()
+            .find(|result| matches!(result, Err(Failure::Finding(_))))
+            .unwrap_or(Ok(()))
     }
 
     /// Checks that the present chain of each receipt's region contains the receipt's block. The

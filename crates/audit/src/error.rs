@@ -55,4 +55,6 @@ pub enum AuditError {
     Proof(#[from] ProofError),
     #[error("results[{index}]: {cause}")]
     BatchResult { index: usize, cause: Box<AuditError> },
+    #[error(transparent)]
+    MemberSet(#[from] zledger_types::MemberSetError),
 }

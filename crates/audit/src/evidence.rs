@@ -12,6 +12,7 @@ use zledger_types::{
     SignedStatement, TreeHead,
 };
 
+use crate::members::{add_member_sets, encode_member_sets};
 use crate::readable::{check_field, decode_evidence, encode_base64, get_region_name};
 use crate::{AuditError, Challenge, FindingKind, Witness};
 
@@ -57,13 +58,21 @@ pub struct EvidenceDocument {
     pub verdict: Verdict,
     /// The encoded [`Evidence`], in base64.
     pub evidence: String,
+    /// The member sets that lead from the trust root to the keys in `evidence`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub member_sets: Vec<String>,
 }
 
 impl EvidenceDocument {
     /// Verifies `evidence`, and returns its document.
     pub fn new(evidence: &Evidence, genesis: &Genesis) -> Result<Self, AuditError> {
         let verdict = evidence.verify(genesis)?;
-        Ok(Self { ledger: genesis.id(), verdict, evidence: encode_base64(evidence) })
+        Ok(Self {
+            ledger: genesis.id(),
+            verdict,
+            evidence: encode_base64(evidence),
+            member_sets: encode_member_sets(genesis),
+        })
     }
 
     /// Verifies an entry of `alarms` in a replica's status, and returns its document.
@@ -77,6 +86,7 @@ impl EvidenceDocument {
     /// Verifies the evidence, and that the document accuses whom it convicts.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
         check_field("ledger", &self.ledger, &genesis.id())?;
+        add_member_sets(genesis, &self.member_sets)?;
         let verdict = decode_evidence::<Evidence>(&self.evidence)?.verify(genesis)?;
         check_field("", &self.verdict, &verdict)?;
         Ok(verdict)

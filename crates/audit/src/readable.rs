@@ -49,6 +49,7 @@ pub fn convert_reason(reason: Reason) -> api::Reason {
     serde_json::from_value(reason.as_str().into()).unwrap_or(api::Reason::Unknown)
 }
 
+/// Decodes the canonical encoding of a value from base64.
 pub fn decode_evidence<T: Format + DeserializeOwned>(base64: &str) -> Result<T, AuditError> {
     Ok(T::decode_canonical(&BASE64_STANDARD.decode(base64).map_err(AuditError::Base64)?)?)
 }

@@ -11,10 +11,11 @@ use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignedStatement, TreeHead,
+    SignatureError, SignedStatement, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
+use crate::members::{add_member_sets, find_fork};
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness};
 
@@ -102,7 +103,7 @@ impl Remote {
         let subject = "the certified head";
         let certified: CertifiedHead =
             self.decode_value(subject, &self.require_reply(reply)?.head)?;
-        certified.verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        self.verify_signed(subject, |genesis| certified.verify(genesis)).await?;
         if certified.head.region != self.region {
             return Err(self.reject_reply(subject, "it is of another region"));
         }
@@ -122,7 +123,35 @@ impl Remote {
                 .map_or_else(|cause| self.describe_invalid_reply("an alarm", cause), Finding::from)
         };
         let status = self.client.get_status(self.get_region_name()).await;
-        status.into_iter().flat_map(|status| status.alarms).map(verify_alarm).collect()
+        let alarms: Vec<_> = status.into_iter().flat_map(|status| status.alarms).collect();
+        if !alarms.is_empty()
+            && let Err(Failure::Finding(fork)) = self.update_member_sets().await
+        {
+            return vec![*fork];
+        }
+        alarms.into_iter().map(verify_alarm).collect()
+    }
+
+    /// Adds the member sets that verify all that the region has signed so far.
+    pub async fn update_member_sets(&self) -> Result<(), Failure> {
+        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
+        add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
+            let reject = || self.reject_reply("a member set", &error);
+            find_fork(&error).map_or_else(reject, |evidence| self.convict(evidence))
+        })
+    }
+
+    /// Runs `verify`, and if that fails, once more with the region's latest member sets.
+    async fn verify_signed(
+        &self,
+        subject: &str,
+        verify: impl Fn(&Genesis) -> Result<(), SignatureError>,
+    ) -> Result<(), Failure> {
+        if verify(&self.genesis).is_err() {
+            self.update_member_sets().await?;
+            verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        }
+        Ok(())
     }
 
     /// Returns an encoded page, which is not verified.
@@ -156,7 +185,7 @@ impl Remote {
         let subject = "the statement";
         let signed: SignedStatement =
             self.decode_value(subject, &self.require_reply(reply)?.statement)?;
-        signed.verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        self.verify_signed(subject, |genesis| signed.verify(genesis)).await?;
         if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
             return Err(self.reject_reply(subject, "it has another region or nonce"));
         }

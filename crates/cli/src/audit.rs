@@ -19,7 +19,9 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 use zledger_audit::{Cluster, Failure, Finding};
 use zledger_client::ClientConfig;
+use zledger_client::api::MemberSets;
 use zledger_config::{ClusterFile, load_trust_root, write_json};
+use zledger_types::Genesis;
 
 /// Several times the size of the reply to the largest batch.
 const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
@@ -64,8 +66,8 @@ struct ConnectionOptions {
 }
 
 impl ConnectionOptions {
-    /// Uses the trust root that the cluster file names unless `trust_root` is given.
-    fn open_cluster(&self, path: &Path, trust_root: Option<&Path>) -> Result<Cluster> {
+    /// Uses the trust root that the cluster file names unless `genesis` is given.
+    fn open_cluster(&self, path: &Path, genesis: Option<Genesis>) -> Result<Cluster> {
         let path = if path.is_dir() { &path.join(ClusterFile::FILE_NAME) } else { path };
         let file = ClusterFile::load(path)?;
         let first_credential = file.credentials.keys().next().map(String::as_str);
@@ -77,7 +79,30 @@ impl ConnectionOptions {
             liveness_timeout: LIVENESS_TIMEOUT,
             ..ClientConfig::from_cluster_file(&file, credential)?
         };
-        Cluster::new(&config, load_trust_root(trust_root.unwrap_or(&file.trust_root))?)
+        Cluster::new(&config, genesis.map_or_else(|| load_trust_root(&file.trust_root), Ok)?)
+    }
+}
+
+/// What an offline command verifies signatures with.
+#[derive(Args)]
+struct TrustOptions {
+    /// The ledger's trust-root.json
+    #[arg(long, value_name = "FILE")]
+    trust_root: PathBuf,
+    /// A saved reply of GET /v1/member-sets, needed once replicas or keys have changed
+    #[arg(long, value_name = "FILE")]
+    member_sets: Vec<PathBuf>,
+}
+
+impl TrustOptions {
+    fn load_genesis(&self) -> Result<Genesis> {
+        let genesis = load_trust_root(&self.trust_root)?;
+        for path in &self.member_sets {
+            let document: MemberSets = zledger_config::read_json(path)?;
+            zledger_audit::add_member_sets(&genesis, &document.sets)
+                .with_context(|| format!("the member sets in {} are invalid", path.display()))?;
+        }
+        Ok(genesis)
     }
 }
 

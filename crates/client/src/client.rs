@@ -61,6 +61,11 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
+    /// Returns how long a call may take, retries included.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns a clone that retries until its timeout, or makes one attempt for each call.
     pub fn with_retries(&self, retries_enabled: bool) -> Self {
         Self { retries_enabled, ..self.clone() }
@@ -73,8 +78,13 @@ impl Client {
         let replica = self.get_region(region)?.replicas.get(index).ok_or_else(|| {
             Error::InvalidArgument(format!("region {region:?} has no replica with index {index}"))
         })?;
+        self.pin_url(&replica.url)
+    }
+
+    /// Like [`Self::pin_replica`], for a replica that the configuration need not list.
+    pub fn pin_url(&self, url: &str) -> Result<Self, Error> {
         let tls = self.routes.tls.clone();
-        let pinned = Some(Region::new(std::slice::from_ref(&replica.url), &tls, None)?);
+        let pinned = Some(Region::new(&[url.to_owned()], &tls, None)?);
         let routes = Arc::new(Routes { tls, regions: BTreeMap::new(), pinned });
         Ok(Self { routes, retries_enabled: false, ..self.clone() })
     }

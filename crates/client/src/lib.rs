@@ -33,6 +33,7 @@ mod config;
 mod connection;
 mod error;
 mod iso20022;
+mod members;
 mod operations;
 mod region;
 mod retry;

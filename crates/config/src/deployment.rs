@@ -183,6 +183,7 @@ impl Deployment {
             snapshot_interval: None,
             min_available_bytes: None,
             scrub_bytes_per_second: None,
+            advertise: None,
             peers: peers.collect(),
             remote_regions: remote_regions.collect(),
             link: self.link,

@@ -48,14 +48,14 @@ pub fn read_client_identity(path: &Path) -> Result<ClientIdentity, ConfigError> 
     identity.ok_or("the certificate names no bank, treasury, operator or auditor").with_path(path)
 }
 
-/// Returns the region index and replica index of a certificate that names a replica in `genesis`.
+/// Returns the region index and replica index of a certificate that names a replica of a region in
+/// `genesis`. The caller checks that the index is not retired.
 pub fn identify_replica(genesis: &Genesis, certificate: &CertificateDer<'_>) -> Option<(u8, u8)> {
     let name = read_identity(certificate)?;
     let (index, region_name) =
         name.strip_prefix("replica-")?.strip_suffix(IDENTITY_SUFFIX)?.split_once('.')?;
     let (region, index) = (genesis.find_region(region_name)?, index.parse::<u8>().ok()?);
-    let is_member = usize::from(index) < genesis.regions()[region.index()].replica_keys.len();
-    (is_member && name == get_replica_server_name(region_name, index)).then_some((region.0, index))
+    (name == get_replica_server_name(region_name, index)).then_some((region.0, index))
 }
 
 pub(crate) fn get_client_name(principal: Principal) -> String {

@@ -14,15 +14,28 @@ pub fn generate_signing_key() -> SigningKey {
 
 /// Writes the 32-byte seed of `key` to a file that only the owner can read.
 pub fn save_signing_key(path: &Path, key: &SigningKey) -> Result<(), ConfigError> {
-    write_file(path, key.as_bytes(), Access::OwnerOnly)
+    save_signing_keys(path, std::slice::from_ref(key))
 }
 
-/// Reads a key that [`save_signing_key`] wrote.
+/// Writes several seeds, one after the other. A replica has two during a rotation.
+pub fn save_signing_keys(path: &Path, keys: &[SigningKey]) -> Result<(), ConfigError> {
+    let seeds: Vec<_> = keys.iter().flat_map(SigningKey::to_bytes).collect();
+    write_file(path, &seeds, Access::OwnerOnly)
+}
+
+/// Reads the oldest key of a file that [`save_signing_keys`] wrote.
 pub fn load_signing_key(path: &Path) -> Result<SigningKey, ConfigError> {
-    let seed = <[u8; 32]>::try_from(read_private_file(path)?)
-        .map_err(|contents| format!("signing key has {} bytes, expected 32", contents.len()))
-        .with_path(path)?;
-    Ok(SigningKey::from_bytes(&seed))
+    Ok(load_signing_keys(path)?.swap_remove(0))
+}
+
+/// Reads the keys that [`save_signing_keys`] wrote, of which there is at least one.
+pub fn load_signing_keys(path: &Path) -> Result<Vec<SigningKey>, ConfigError> {
+    let contents = read_private_file(path)?;
+    match contents.as_chunks() {
+        (seeds @ [_, ..], []) => Ok(seeds.iter().map(SigningKey::from_bytes).collect()),
+        _ => Err(format!("signing key has {} bytes, expected 32 for each key", contents.len()))
+            .with_path(path),
+    }
 }
 
 /// Reads and validates the trust root at `path`.

@@ -28,7 +28,10 @@ pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,
     read_client_identity,
 };
-pub use keys::{generate_signing_key, load_signing_key, load_trust_root, save_signing_key};
+pub use keys::{
+    generate_signing_key, load_signing_key, load_signing_keys, load_trust_root, save_signing_key,
+    save_signing_keys,
+};
 pub use provision::{NewLedger, NewRegion};
 pub use request::{SigningRequest, create_client_request, create_replica_request};
 pub use server_config::{

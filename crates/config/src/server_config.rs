@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Genesis, LinkSettings, SigningKey};
+use zledger_types::{Endpoints, Genesis, LinkSettings, MemberChangeError, SigningKey};
 
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
@@ -63,7 +63,11 @@ pub struct ServerConfig {
     /// The read bandwidth of the background scrub, if not 2 MiB/s. 0 turns it off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_bytes_per_second: Option<u64>,
-    /// Every replica of this region in index order, this one included.
+    /// Where this replica is reached. Required unless it is in the trust root.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertise: Option<Endpoints>,
+    /// This region's replicas of the trust root in index order, removed ones included. A further
+    /// entry overrides the addresses that an added replica advertises.
     pub peers: Vec<PeerConfig>,
     /// Every other region.
     #[serde(default)]
@@ -140,7 +144,7 @@ impl ServerConfig {
         self.load_server_tls().map(drop)
     }
 
-    /// Reads the trust root, and checks that it has exactly this file's regions and replicas.
+    /// Reads the trust root, and checks that this file has its regions and all of its replicas.
     pub fn load_trust_root(&self) -> Result<Genesis, ConfigError> {
         let genesis = keys::load_trust_root(&self.trust_root)?;
         self.check_membership(&genesis).with_path(&self.trust_root)?;
@@ -173,9 +177,13 @@ impl ServerConfig {
     }
 
     fn validate(&self) -> Result<(), String> {
-        if usize::from(self.replica) >= self.peers.len() {
+        if let Some(endpoints) = self.advertise.as_ref().filter(|it| !it.is_valid()) {
+            let error = MemberChangeError::InvalidEndpoints(Some(endpoints.clone()));
+            return Err(format!("advertise is invalid: {error}"));
+        }
+        if usize::from(self.replica) >= self.peers.len() && self.advertise.is_none() {
             return Err(format!(
-                "replica is {}, but peers has {} entries",
+                "replica is {}, but peers has {} entries, and there is no [advertise] table",
                 self.replica,
                 self.peers.len()
             ));
@@ -223,7 +231,9 @@ impl ServerConfig {
             .iter()
             .map(|region| (region.name.as_str(), region.replica_keys.len()))
             .collect();
-        if configured != expected {
+        let is_covered =
+            |(actual, minimum): (&(_, _), &(_, _))| actual.0 == minimum.0 && actual.1 >= minimum.1;
+        if configured.len() != expected.len() || !configured.iter().zip(&expected).all(is_covered) {
             return Err(format!(
                 "the trust root has regions and replica counts {expected:?}, but the configuration has {configured:?}"
             ));

@@ -4,10 +4,10 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount,
-    ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor, StatementPage,
-    StatementQuery, TransferId, TransferRecord,
+    CertifiedHead, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
+    PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -67,6 +67,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads, linearizably, the cross-region transfers from this region of `bank`, or of all banks.
     fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport>;
+
+    /// Returns the members as far as this replica has executed, without waiting.
+    fn get_membership(&self) -> Arc<Membership>;
+
+    /// Reads member sets that verify all that the region signed before this call.
+    fn read_membership(&self) -> impl Reply<Arc<Membership>>;
+
+    /// Enrolls a stored signing key that no member set lists.
+    fn enroll_key(&self) -> Result<Enrollment, ServiceError>;
 
     /// Reads the region's latest certified head.
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>>;

@@ -7,8 +7,8 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, checkpoints, credentials, directory, feed, iso20022, monitoring,
-    reconciliation, statements, supply, transfers,
+    accounts, admin, audit, checkpoints, credentials, directory, feed, iso20022, members,
+    monitoring, reconciliation, statements, supply, transfers,
 };
 
 #[derive(OpenApi)]
@@ -51,6 +51,8 @@ use crate::routes::{
         admin::send_command,
         admin::get_settings,
         credentials::list_credentials,
+        members::get_member_sets,
+        members::enroll_key,
         monitoring::get_status,
         monitoring::get_metrics,
         monitoring::check_health,

@@ -142,7 +142,7 @@ impl Renderer {
         &self,
         status: ReplicaStatus,
         host: HostStatus,
-        api_urls: &[String],
+        leader_url: Option<String>,
     ) -> api::Status {
         let render_alarm = |alarm: &Arc<zledger_types::Alarm>| api::Alarm {
             region: self.get_name(alarm.region),
@@ -169,7 +169,7 @@ impl Renderer {
                 false => api::ReplicaRole::Follower,
             },
             leader: status.leader,
-            leader_url: status.leader.and_then(|index| api_urls.get(usize::from(index)).cloned()),
+            leader_url,
             term: status.term,
             height: status.height,
             quorum_size: status.quorum_size,

@@ -66,12 +66,26 @@ impl<B: Backend> Service<B> {
     }
 
     pub fn get_leader_header(&self) -> Option<HeaderValue> {
-        self.leader_headers.get(usize::from(self.backend.get_leader()?))?.clone()
+        let leader = self.backend.get_leader()?;
+        match self.leader_headers.get(usize::from(leader)) {
+            Some(header) => header.clone(),
+            None => self.get_api_url(leader)?.parse().ok(),
+        }
+    }
+
+    /// Returns the configured URL of `replica`, or else the one in its member set.
+    pub fn get_api_url(&self, replica: u8) -> Option<String> {
+        self.api_urls.get(usize::from(replica)).cloned().or_else(|| {
+            let membership = self.backend.get_membership();
+            let member = membership.get_current().members.get(&replica)?;
+            Some(member.endpoints.as_ref()?.api_url.clone())
+        })
     }
 
     pub fn get_status(&self) -> api::Status {
         let (status, host) = (self.backend.get_status(), self.backend.get_host_status());
-        self.renderer.render_status(status, host, &self.api_urls)
+        let leader_url = status.leader.and_then(|leader| self.get_api_url(leader));
+        self.renderer.render_status(status, host, leader_url)
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {

@@ -7,10 +7,10 @@ use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, FeedPage, Hash, HeaderProof, HostStatus, Position, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings, RemoteAccount,
-    ReplicaStatus, Request, SignedStatement, StatementCursor, StatementPage, StatementQuery,
-    TransferId, TransferRecord,
+    CertifiedHead, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
+    PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -78,6 +78,18 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport> {
         self.0.read_bank_report(bank)
+    }
+
+    fn get_membership(&self) -> Arc<Membership> {
+        self.0.get_membership()
+    }
+
+    fn read_membership(&self) -> impl Reply<Arc<Membership>> {
+        self.0.read_membership()
+    }
+
+    fn enroll_key(&self) -> Result<Enrollment, ServiceError> {
+        self.0.enroll_key()
     }
 
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {

@@ -8,6 +8,7 @@ mod attestation;
 mod backend;
 mod host;
 mod marker;
+mod members;
 mod peers;
 mod ports;
 mod queue;
@@ -24,18 +25,20 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use zledger_config::{ServerConfig, identify_client};
 use zledger_http::ServeOptions;
 pub use zledger_replica::DiskOrigin;
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Settings};
 use zledger_storage::{Disk, FileSystemDisk};
-use zledger_types::{Genesis, PublicKey, Signer};
+use zledger_types::{Genesis, Membership, PublicKey, Signer};
 
 pub use crate::attestation::attest_disk;
 pub use crate::backend::ServiceBackend;
 pub use crate::host::HostMonitor;
 use crate::marker::MarkerFile;
 pub use crate::marker::get_marker_path;
+use crate::members::{KeyFile, MemberFollower, PeerBook};
 use crate::peers::PeerNetwork;
 pub use crate::peers::read_frame;
 use crate::ports::ServerPorts;
@@ -85,10 +88,12 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let _runtime_guard = wan_runtime.enter();
 
     let (senders, receivers) = ports::create_queues();
-    let (peer_network, peer_queues) = PeerNetwork::new(config, genesis.clone(), signer.region)?;
+    let peers = watch::Sender::new(PeerBook::new(config, Membership::new(&genesis, signer.region)));
+    let (peer_network, peer_queues) =
+        PeerNetwork::new(config, genesis.clone(), signer.region, peers.clone())?;
     let wan = wan::start(config, &genesis, &signer, senders.gateway.clone())?;
     let host = HostMonitor::new(config, wan.clone())?;
-    let ports = ServerPorts::new(senders, peer_queues, wan, marker_file);
+    let ports = ServerPorts::new(senders, peer_queues, wan.clone(), marker_file);
     let defaults = Settings::default();
     let settings = Settings {
         election_timeout_ms: config.election_timeout_ms,
@@ -121,6 +126,15 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         }
     };
     restrict_directory(&config.data_directory)?;
+    replica.service.attach_key_store(KeyFile::new(config))?;
+    let follower = MemberFollower {
+        config: config.clone(),
+        genesis: genesis.clone(),
+        service: replica.service.clone(),
+        peers,
+        wan,
+    };
+    follower.start(&runtime);
     let peer_listener = std::net::TcpListener::bind(config.peer_address)
         .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
     let (service, mut failures) =
@@ -198,10 +212,14 @@ pub fn load_identity(config: &ServerConfig) -> anyhow::Result<(Arc<Genesis>, Arc
     let (genesis, key) = (config.load_trust_root()?, config.load_signing_key()?);
     let (name, replica) = (&config.region, config.replica);
     let region = genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
-    let expected_key = genesis.regions()[region.index()].replica_keys.get(usize::from(replica));
+    // The replica's own key may be in a later member set, which only its log can tell.
+    let is_of_another_replica = genesis.region_ids().zip(genesis.regions()).any(|(id, it)| {
+        let index = it.replica_keys.iter().position(|listed| *listed == PublicKey::from(&key));
+        index.is_some_and(|index| (id, index) != (region, replica.into()))
+    });
     ensure!(
-        expected_key == Some(&PublicKey::from(&key)),
-        "signing_key is not the trust root's key for replica {replica} of {name}"
+        !is_of_another_replica,
+        "signing_key is the trust root's key for another replica than {replica} of {name}"
     );
     let signer = Signer { ledger: genesis.id(), region, replica, key };
     Ok((Arc::new(genesis), Arc::new(signer)))

@@ -1,5 +1,7 @@
 //! The connections between the replicas of one region: TCP with mutual TLS, one connection for
-//! each direction, carrying frames of a 32-bit length and a [`PeerMessage`].
+//! each direction, carrying frames of a 32-bit length and a [`PeerMessage`]. The first frame is
+//! instead the dialler's advertised address or empty, so that a replica that does not know the
+//! dialler yet can answer it.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,7 +13,7 @@ use rustix::net::sockopt;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
@@ -19,10 +21,11 @@ use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, RegionId};
 
+use crate::members::PeerBook;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
 
-const PROTOCOL: &[u8] = b"zledger-peer/1";
+const PROTOCOL: &[u8] = b"zledger-peer/2";
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -69,7 +72,9 @@ impl PeerQueue {
 
 struct Dialer {
     replica: u8,
-    address: SocketAddr,
+    book: watch::Receiver<PeerBook>,
+    own_replica: u8,
+    announcement: Arc<str>,
     server_name: ServerName<'static>,
     connector: TlsConnector,
     frames: mpsc::UnboundedReceiver<Frame>,
@@ -80,6 +85,7 @@ struct Acceptor {
     tls: TlsAcceptor,
     genesis: Arc<Genesis>,
     region: RegionId,
+    book: watch::Sender<PeerBook>,
     /// By replica index.
     budgets: Arc<[Budget]>,
 }
@@ -96,6 +102,7 @@ impl PeerNetwork {
         config: &ServerConfig,
         genesis: Arc<Genesis>,
         region: RegionId,
+        book: watch::Sender<PeerBook>,
     ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
@@ -103,19 +110,32 @@ impl PeerNetwork {
         server_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
-        for (replica, peer) in (0..).zip(&config.peers) {
+        let announcement: Arc<str> =
+            config.advertise.as_ref().map_or("", |it| &it.peer_address).into();
+        for replica in 0..=u8::MAX {
             let (sender, frames) = mpsc::unbounded_channel();
             queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
-                let (address, connector) = (peer.peer_address, connector.clone());
-                dialers.push(Dialer { replica, address, server_name, connector, frames });
+                dialers.push(Dialer {
+                    replica,
+                    book: book.subscribe(),
+                    own_replica: config.replica,
+                    announcement: announcement.clone(),
+                    server_name,
+                    connector: connector.clone(),
+                    frames,
+                });
             }
         }
-        let replica_keys = &genesis.regions()[region.index()].replica_keys;
-        let budgets = replica_keys.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
-        let acceptor =
-            Acceptor { tls: TlsAcceptor::from(Arc::new(server_tls)), genesis, region, budgets };
+        let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
+        let acceptor = Acceptor {
+            tls: TlsAcceptor::from(Arc::new(server_tls)),
+            genesis,
+            region,
+            book,
+            budgets,
+        };
         Ok((Self { dialers, acceptor }, queues))
     }
 
@@ -133,19 +153,43 @@ impl PeerNetwork {
 impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         loop {
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, self.connect()).await {
-                let Err(error) = self.send_frames(stream).await;
+            let address = self.wait_for_address().await;
+            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
+                let retirement = wait_until_retired(self.book.clone(), self.replica);
+                let Err(error) = tokio::select! {
+                    biased;
+                    result = self.send_frames(stream) => result,
+                    result = retirement => result,
+                };
                 tracing::info!(self.replica, %error, "the connection to a replica ended");
                 ports.send(NodeInput::Disconnected(self.replica));
             }
             while self.frames.try_recv().is_ok() {}
-            sleep(RECONNECT_DELAY).await;
+            let is_refused = self.book.borrow().is_removed(self.own_replica);
+            sleep(if is_refused { HANDSHAKE_TIMEOUT } else { RECONNECT_DELAY }).await;
         }
     }
 
-    async fn connect(&self) -> io::Result<client::TlsStream<TcpStream>> {
-        let stream = configure_socket(TcpStream::connect(self.address).await?)?;
-        self.connector.connect(self.server_name.clone(), stream).await
+    /// Drops the messages for the replica while it has no address.
+    async fn wait_for_address(&mut self) -> SocketAddr {
+        loop {
+            if let Some(address) = self.book.borrow_and_update().get_address(self.replica) {
+                return address;
+            }
+            tokio::select! {
+                Ok(()) = self.book.changed() => {}
+                Some(_) = self.frames.recv() => {}
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    async fn connect(&self, address: SocketAddr) -> io::Result<client::TlsStream<TcpStream>> {
+        let stream = configure_socket(TcpStream::connect(address).await?)?;
+        let mut stream = self.connector.connect(self.server_name.clone(), stream).await?;
+        stream.write_u32_le(self.announcement.len() as u32).await?;
+        stream.write_all(self.announcement.as_bytes()).await?;
+        stream.flush().await.map(|()| stream)
     }
 
     async fn send_frames(
@@ -207,7 +251,10 @@ impl Acceptor {
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
-        let result: io::Result<Infallible> = async {
+        let receive_frames = async {
+            read_frame(&mut stream, &mut frame).await?;
+            let address = str::from_utf8(&frame).ok().and_then(|text| text.parse().ok());
+            self.book.send_if_modified(|book| book.record_announcement(replica, address));
             loop {
                 read_frame(&mut stream, &mut frame).await?;
                 match PeerMessage::decode(&frame)?.into_input(replica) {
@@ -219,11 +266,23 @@ impl Acceptor {
                     input => ports.send(input),
                 }
             }
-        }
-        .await;
+        };
+        let result = tokio::select! {
+            biased;
+            result = wait_until_retired(self.book.subscribe(), replica) => result,
+            result = receive_frames => result,
+        };
         ports.send(NodeInput::Disconnected(replica));
         result
     }
+}
+
+async fn wait_until_retired(
+    mut book: watch::Receiver<PeerBook>,
+    replica: u8,
+) -> io::Result<Infallible> {
+    _ = book.wait_for(|book| book.is_retired(replica)).await;
+    Err(io::Error::other(format!("replica {replica} was removed from the region")))
 }
 
 fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {

@@ -1,6 +1,6 @@
 //! The layout of a cluster's directory.
 //!
-//! The trust root is the only record of the topology. A marker file exists from before the first
+//! The trust root and the replicas' directories are the only record of the topology. A marker file exists from before the first
 //! file is written until every replica is formatted, so an interrupted creation starts over.
 
 use std::fs;
@@ -28,11 +28,14 @@ pub fn load_topology(directory: &Path) -> Result<Option<Topology>> {
     let genesis = zledger_config::load_trust_root(&path)?;
     let names: Vec<_> = genesis.regions().iter().map(|region| &region.name).collect();
     let region = &genesis.regions()[0];
-    Ok(Some(Topology::new(
+    let topology = Topology::new(
         &names,
         region.replica_keys.len().try_into()?,
         region.banks.len().try_into()?,
-    )))
+    );
+    let spares = (topology.replica_count..u8::MAX)
+        .take_while(|&index| get_replica_directory(directory, &region.name, index).exists());
+    Ok(Some(Topology { spare_count: spares.count().try_into()?, ..topology }))
 }
 
 /// A cluster's directory, locked against a second supervisor.

@@ -27,7 +27,7 @@ impl Links {
         overrides: &[LinkOptions],
     ) -> Result<Self> {
         let routes = list_directions(topology).flat_map(|(source_region, destination_region)| {
-            (0..topology.replica_count).map(move |replica| Route {
+            (0..topology.count_hosts()).map(move |replica| Route {
                 source_region,
                 destination_region,
                 listen: get_loopback_address(0),

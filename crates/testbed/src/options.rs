@@ -90,6 +90,9 @@ pub struct Topology {
     pub regions: Vec<String>,
     /// The number of replicas in each region, from 1 to 9.
     pub replica_count: u8,
+    /// The number of further hosts in each region, which run but are no members until they are added.
+    #[serde(default)]
+    pub spare_count: u8,
     /// The number of banks in each region. Banks are numbered from 1, region by region.
     pub bank_count: u16,
 }
@@ -107,7 +110,11 @@ impl fmt::Display for Topology {
             formatter,
             "regions {regions} with {} replicas and {} banks each",
             self.replica_count, self.bank_count
-        )
+        )?;
+        match self.spare_count {
+            0 => Ok(()),
+            spare_count => write!(formatter, ", plus {spare_count} spare(s)"),
+        }
     }
 }
 
@@ -117,8 +124,14 @@ impl Topology {
         Self {
             regions: regions.iter().map(|name| name.as_ref().to_owned()).collect(),
             replica_count,
+            spare_count: 0,
             bank_count,
         }
+    }
+
+    /// Returns the number of replicas and spares in each region.
+    pub fn count_hosts(&self) -> u8 {
+        self.replica_count.saturating_add(self.spare_count)
     }
 
     /// Returns every replica, region by region.
@@ -126,9 +139,9 @@ impl Topology {
         self.regions.iter().flat_map(|region| self.list_region_replicas(region)).collect()
     }
 
-    /// Returns the replicas of `region` in index order.
+    /// Returns the replicas of `region` in index order, spares included.
     pub fn list_region_replicas(&self, region: &str) -> Vec<ReplicaName> {
-        (0..self.replica_count).map(|index| ReplicaName::new(region, index)).collect()
+        (0..self.count_hosts()).map(|index| ReplicaName::new(region, index)).collect()
     }
 
     /// Returns the numbers of the banks that are based in the region at `region_index`.
@@ -151,12 +164,12 @@ impl Topology {
     pub(crate) fn find_replica(&self, replica: &ReplicaName) -> Result<usize> {
         let region_index = self.find_region(&replica.region)?;
         let ReplicaName { region, index } = replica;
-        let last_index = self.replica_count - 1;
+        let last_index = self.count_hosts() - 1;
         ensure!(
             *index <= last_index,
             "replica index is {index}, but region {region} has indexes 0 to {last_index}"
         );
-        Ok(usize::from(region_index) * usize::from(self.replica_count) + usize::from(*index))
+        Ok(usize::from(region_index) * usize::from(self.count_hosts()) + usize::from(*index))
     }
 }
 

@@ -44,7 +44,7 @@ impl PortRange {
         let claim = bind_tcp(get_loopback_address(base_port + CLAIM_OFFSET))?;
         let range = Self { base_port, region_count, _claim: claim };
         for region in 0..region_count {
-            for replica in 0..topology.replica_count {
+            for replica in 0..topology.count_hosts() {
                 let internal_address = range.get_internal_address(region, replica);
                 bind_tcp(range.get_api_address(region, replica))?;
                 bind_tcp(internal_address)?;

@@ -3,8 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use zledger_config::{Access, ClusterFile, NewLedger, NewRegion, RegionEntry, ReplicaEntry};
-use zledger_types::{BankId, MAX_REGION_COUNT};
+use zledger_config::{
+    Access, CertificateAuthority, ClusterFile, MAX_VALIDITY_DAYS, NewLedger, NewRegion,
+    RegionEntry, ReplicaEntry, layout,
+};
+use zledger_types::{BankId, MAX_REGION_COUNT, MAX_REPLICA_COUNT};
 
 use crate::directory::{ENDPOINTS_FILE, ReplicaPaths};
 use crate::options::Topology;
@@ -24,12 +27,31 @@ pub(crate) fn generate_ledger(topology: &Topology) -> Result<NewLedger> {
         (1..=MAX_BANKS_PER_REGION).contains(&bank_count),
         "the bank count is {bank_count}; expected 1 to {MAX_BANKS_PER_REGION}"
     );
+    ensure!(
+        topology.spare_count == 0 || usize::from(topology.count_hosts()) <= MAX_REPLICA_COUNT,
+        "a region has {} replicas and spares; expected at most {MAX_REPLICA_COUNT}",
+        topology.count_hosts()
+    );
     let regions = (0..).zip(&topology.regions).map(|(index, name)| NewRegion {
         name: name.clone(),
         banks: topology.list_banks(index),
         replica_hosts: vec![API_HOSTS.map(String::from).into(); topology.replica_count.into()],
     });
     Ok(NewLedger::generate(regions.collect())?)
+}
+
+/// Writes the certificates and keys of the spares, of which the trust root knows nothing.
+pub(crate) fn provision_spares(root: &Path, topology: &Topology) -> Result<()> {
+    let authority = CertificateAuthority::load(&layout::get_authority(root), MAX_VALIDITY_DAYS)?;
+    for spare in topology.list_replicas().iter().filter(|it| it.index >= topology.replica_count) {
+        let paths = ReplicaPaths::new(root, spare);
+        authority.issue_replica(&spare.region, spare.index, &API_HOSTS, &paths.credential)?;
+        zledger_config::save_signing_key(
+            &paths.signing_key,
+            &zledger_config::generate_signing_key(),
+        )?;
+    }
+    Ok(())
 }
 
 /// Writes the URLs for shell scripts, and then `cluster.json`.

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use zledger_config::layout::{CA_CERTIFICATE_FILE, TRUST_ROOT_FILE};
 use zledger_config::{DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, ServerConfig};
+use zledger_types::Endpoints;
 
 use crate::directory::ReplicaPaths;
 use crate::links::Links;
@@ -59,6 +60,11 @@ impl ConfigWriter<'_> {
             snapshot_interval: options.snapshot_interval,
             min_available_bytes: options.min_available_bytes,
             scrub_bytes_per_second: None,
+            advertise: (replica.index >= options.topology.replica_count).then(|| {
+                let address = self.ports.get_internal_address(region, replica.index).to_string();
+                let api_url = self.ports.get_api_url(region, replica.index);
+                Endpoints { peer_address: address.clone(), wan_address: address, api_url }
+            }),
             peers: self.build_peers(region, replica).await?,
             remote_regions: self.links.list_remote_regions(region),
             link: options.link_settings,
@@ -69,7 +75,10 @@ impl ConfigWriter<'_> {
     async fn build_peers(&self, region: u8, replica: &ReplicaName) -> Result<Vec<PeerConfig>> {
         let topology = &self.options.topology;
         let mut peers = Vec::new();
-        for peer in topology.list_region_replicas(&replica.region) {
+        // An entry for a spare overrides its advertised address, which only a proxy needs.
+        let count =
+            if self.proxies.is_some() { topology.count_hosts() } else { topology.replica_count };
+        for peer in topology.list_region_replicas(&replica.region).into_iter().take(count.into()) {
             let mut peer_address = self.ports.get_internal_address(region, peer.index);
             if let Some(proxies) = self.proxies
                 && peer != *replica

@@ -114,16 +114,18 @@ impl Supervisor {
         if let Some(ledger) = &new_ledger {
             directory.begin_creation()?;
             ledger.save(root)?;
+            provision::provision_spares(root, topology)?;
         }
         directory.remove_client_files()?;
 
         let supervisor = Self::configure(&options, directory, ports, links).await?;
         if new_ledger.is_some() {
-            let processes = supervisor.replicas.iter().map(|replica| &replica.process);
-            try_join_all(
-                processes.map(async |process| process.lock().await.format_disk("new").await),
-            )
-            .await?;
+            let format_disk = async |replica: &Replica| {
+                let is_spare = replica.name.index >= topology.replica_count;
+                let mode = if is_spare { "replacement" } else { "new" };
+                replica.process.lock().await.format_disk(mode).await
+            };
+            try_join_all(supervisor.replicas.iter().map(format_disk)).await?;
             supervisor.directory.finish_creation()?;
         }
         for replica in &supervisor.replicas {
@@ -179,7 +181,7 @@ impl Supervisor {
         })
     }
 
-    /// Waits until every replica is ready or has ended. It fails if a region loses its majority.
+    /// Waits until every voter is ready or has ended. It fails if a region loses its majority.
     async fn wait_until_serving(&self) -> Result<()> {
         let wait_for_region = async |replicas: &[Replica]| {
             let mut waits: FuturesUnordered<_> =
@@ -193,22 +195,38 @@ impl Supervisor {
             }
             Ok(())
         };
-        let regions = self.replicas.chunks(usize::from(self.topology.replica_count));
+        let regions = self.replicas.chunks(usize::from(self.topology.count_hosts()));
         try_join_all(regions.map(wait_for_region)).await.map(drop)
     }
 
     /// The outer error is a timeout. The inner error is that of [`Self::wait_until_ready`].
     async fn wait_for_startup(&self, replica: &Replica) -> Result<Result<()>> {
-        tokio::time::timeout(STARTUP_TIMEOUT, self.wait_until_ready(replica)).await.with_context(
-            || {
-                let log_tail =
-                    read_log_tail(&ReplicaPaths::new(self.directory.get_path(), &replica.name).log);
-                format!(
-                    "replica {} is not ready after {STARTUP_TIMEOUT:?}; its log ends:\n{log_tail}",
-                    replica.name
-                )
-            },
-        )
+        let wait_until_started = async {
+            tokio::select! {
+                result = self.wait_until_ready(replica) => result,
+                () = self.wait_until_excluded(&replica.name) => Ok(()),
+            }
+        };
+        tokio::time::timeout(STARTUP_TIMEOUT, wait_until_started).await.with_context(|| {
+            let log_tail =
+                read_log_tail(&ReplicaPaths::new(self.directory.get_path(), &replica.name).log);
+            format!(
+                "replica {} is not ready after {STARTUP_TIMEOUT:?}; its log ends:\n{log_tail}",
+                replica.name
+            )
+        })
+    }
+
+    /// Returns only if the region reports that `name` is no voter, and so never becomes ready.
+    async fn wait_until_excluded(&self, name: &ReplicaName) {
+        for peer in self.replicas.iter().filter(|peer| peer.name.region == name.region).cycle() {
+            tokio::time::sleep(MONITOR_INTERVAL).await;
+            match self.probe.list_voters(peer.api_address).await {
+                Some(voters) if voters.contains(&name.index) => std::future::pending().await,
+                Some(_) => return,
+                None => {}
+            }
+        }
     }
 
     /// Waits until `replica` is ready. It fails if the replica has no process.

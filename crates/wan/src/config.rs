@@ -1,6 +1,6 @@
 //! The configuration of one replica's endpoint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ pub struct PeerRegion {
     /// fills the bottleneck queue, which inflates probe round trips. Use it where the rate is
     /// unknown. See `journal/wan-transport.md`.
     pub bandwidth_mbit: u32,
-    /// Its replicas, in index order.
+    /// Its replicas in index order, until [`Wan::set_directory`](crate::Wan::set_directory).
     pub replicas: Vec<PeerReplica>,
 }
 
@@ -55,6 +55,15 @@ pub struct PeerReplica {
     pub address: SocketAddr,
     /// The name that its certificate must contain.
     pub server_name: String,
+}
+
+/// What is known about the replicas of a remote region.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct RegionDirectory {
+    /// The replicas to dial, by index. Any other may dial in, since it may be new.
+    pub replicas: BTreeMap<u8, PeerReplica>,
+    /// The indexes whose certificates are refused.
+    pub retired: BTreeSet<u8>,
 }
 
 impl WanConfig {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quinn::{Connecting, Connection, ConnectionId, Incoming};
 use rustls::pki_types::CertificateDer;
 
+use crate::PeerReplica;
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 
@@ -44,9 +45,12 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
-    pub async fn dial(peer: &Peer, replica: u8) -> Result<Self, SessionError> {
+    pub async fn dial(
+        peer: &Peer,
+        replica: u8,
+        target: &PeerReplica,
+    ) -> Result<Self, SessionError> {
         let id = AttemptId { region: peer.local_region, nonce: rand::random() };
-        let target = &peer.replicas[usize::from(replica)];
         let [first, second, third] = std::array::from_fn(|index| {
             let mut config = peer.client_config.clone();
             config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
@@ -91,7 +95,7 @@ fn verify_identity(
         match identify_connection(peer, connection) {
             Some((region, replica))
                 if region == peer.region
-                    && usize::from(replica) < peer.replicas.len()
+                    && !peer.directory.borrow().retired.contains(&replica)
                     && expected_replica.is_none_or(|expected| expected == replica) =>
             {
                 expected_replica = Some(replica);
@@ -99,7 +103,7 @@ fn verify_identity(
             actual => {
                 let expected = match expected_replica {
                     Some(replica) => format!("replica {replica} of region {}", peer.region),
-                    None => format!("a configured replica of region {}", peer.region),
+                    None => format!("a current replica of region {}", peer.region),
                 };
                 return Err(SessionError::Identity { actual, expected });
             }

@@ -9,10 +9,10 @@ use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::udp::UdpSocketState;
 use quinn::{ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::congestion::RateControllerFactory;
-use crate::{Identify, PeerReplica, StartError, WanConfig};
+use crate::{Identify, RegionDirectory, StartError, WanConfig};
 
 /// Names the protocol and its version. Peers with another version fail the TLS handshake.
 const ALPN: &[u8] = b"zledger-wan/1";
@@ -33,7 +33,7 @@ pub(crate) struct Peer {
     pub local_replica: u8,
     pub region: u8,
     pub bandwidth_mbit: u32,
-    pub replicas: Vec<PeerReplica>,
+    pub directory: watch::Sender<RegionDirectory>,
     pub identify: Identify,
     pub endpoint: Endpoint,
     pub client_config: ClientConfig,
@@ -62,7 +62,10 @@ pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer
             local_replica: config.replica,
             region: peer.region,
             bandwidth_mbit: peer.bandwidth_mbit,
-            replicas: peer.replicas,
+            directory: watch::Sender::new(RegionDirectory {
+                replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
+                ..Default::default()
+            }),
             identify: config.identify.clone(),
             endpoint: endpoint.clone(),
             client_config,

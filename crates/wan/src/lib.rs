@@ -40,7 +40,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 
-pub use config::{Identify, PeerRegion, PeerReplica, WanConfig};
+pub use config::{Identify, PeerRegion, PeerReplica, RegionDirectory, WanConfig};
 pub use error::StartError;
 pub use handshake::reencode_hello;
 pub use lane::{Lane, MAX_MESSAGE_BYTES, reassemble_messages};
@@ -122,6 +122,7 @@ pub struct Wan {
     /// The term while active.
     activation: watch::Sender<Option<u64>>,
     links: Arc<BTreeMap<u8, LinkHandle>>,
+    directories: Arc<BTreeMap<u8, watch::Sender<RegionDirectory>>>,
 }
 
 impl Wan {
@@ -139,6 +140,8 @@ impl Wan {
         let activation = watch::Sender::new(None);
         let mut links = BTreeMap::new();
         let mut acceptors = BTreeMap::new();
+        let directories =
+            Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
         for peer in peers {
             let region = peer.region;
             let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
@@ -148,7 +151,7 @@ impl Wan {
             acceptors.insert(region, acceptor);
         }
         runtime.spawn(listener::run_listener(endpoint, acceptors, activation.subscribe()));
-        Ok(Self { activation, links: Arc::new(links) })
+        Ok(Self { activation, links: Arc::new(links), directories })
     }
 
     /// Starts to connect as the leader of `term`. A different term ends the current sessions.
@@ -159,6 +162,13 @@ impl Wan {
     /// Ends all sessions and refuses new ones.
     pub fn deactivate(&self) {
         self.set_activation(None);
+    }
+
+    /// Replaces the replicas of `region`. A session with a retired one ends.
+    pub fn set_directory(&self, region: u8, directory: RegionDirectory) {
+        if let Some(current) = self.directories.get(&region) {
+            current.send_replace(directory);
+        }
     }
 
     /// Queues a message without blocking, or drops it if there is no session with `region`.

@@ -115,11 +115,18 @@ impl Link {
     async fn serve_term(&mut self, term: u64) {
         let mut dial_timer = tokio::time::interval(DIAL_INTERVAL);
         dial_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut directory = self.peer.directory.subscribe();
         loop {
+            // Also covers an attempt that was verified before its replica was retired.
+            let is_retired = |replica| directory.borrow().retired.contains(&replica);
+            if self.session.is_some() && self.last_leader.is_some_and(is_retired) {
+                self.reset_link(&SessionError::Replaced);
+            }
             let has_session = self.session.is_some();
             let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
             tokio::select! {
                 Some(error) = session => self.reset_link(&error),
+                _ = directory.changed() => {}
                 _ = dial_timer.tick(), if !has_session => self.dial_replicas(term),
                 Some(incoming) = self.incoming.recv() => self.accept_attempt(term, incoming),
                 Some(Ok(result)) = self.dialled_attempts.join_next() => {
@@ -135,10 +142,11 @@ impl Link {
     fn dial_replicas(&mut self, term: u64) {
         let is_sweep = self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
         self.elapsed_dial_intervals += 1;
-        for replica in 0..self.peer.replicas.len() as u8 {
+        let replicas = self.peer.directory.borrow().replicas.clone();
+        for (replica, target) in replicas {
             if is_sweep || self.last_leader == Some(replica) {
                 let peer = self.peer.clone();
-                let connect = async move { Connections::dial(&peer, replica).await };
+                let connect = async move { Connections::dial(&peer, replica, &target).await };
                 self.dialled_attempts.spawn(self.create_attempt(term, connect));
             }
         }

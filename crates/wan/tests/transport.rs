@@ -9,7 +9,7 @@ use bytes::Bytes;
 use common::{Leader, Network, TIMEOUT};
 use tokio::time::{sleep, timeout};
 use zledger_testbed::relay::LinkConditions;
-use zledger_wan::{Lane, MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, Wan, WanEvent};
+use zledger_wan::{Lane, MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, RegionDirectory, Wan, WanEvent};
 
 fn create_conditions(rtt_ms: f64, loss_percent: f64) -> LinkConditions {
     LinkConditions { rtt_ms, loss_percent, bandwidth_mbit: 100.0, ..Default::default() }
@@ -229,7 +229,7 @@ async fn refused_message_ends_the_session_instead_of_leaving_a_gap() {
 
 #[tokio::test]
 async fn peer_without_the_expected_identity_gets_no_session() {
-    for identity in [None, Some((2, 1)), Some((0, 1)), Some((1, 9))] {
+    for identity in [None, Some((2, 1)), Some((0, 1))] {
         let network = create_network();
         let mut config = network.create_config((0, 1));
         config.identify = Arc::new(move |_| identity);
@@ -237,6 +237,18 @@ async fn peer_without_the_expected_identity_gets_no_session() {
         let _remote = Leader::start(network.create_config((1, 1)), 1);
         expect_no_event(&mut leader).await;
     }
+}
+
+#[tokio::test]
+async fn unknown_replica_may_dial_in_until_it_is_retired() {
+    let network = create_network();
+    let mut leader = Leader::start(network.create_config((0, 1)), 1);
+    leader.wan.set_directory(1, RegionDirectory::default());
+    let _remote = Leader::start(network.create_config((1, 1)), 1);
+    assert_eq!(leader.receive_event().await, WanEvent::Connected { region: 1 });
+    leader.wan.set_directory(1, RegionDirectory { retired: [1].into(), ..Default::default() });
+    assert_eq!(leader.receive_event().await, WanEvent::Disconnected { region: 1 });
+    expect_no_event(&mut leader).await;
 }
 
 #[tokio::test]

@@ -21,6 +21,9 @@ pub struct Manifest {
     pub ledger: Hash,
     /// One row per region, in the order of the trust root.
     pub regions: Vec<RegionExport>,
+    /// The member sets that lead from the trust root to the keys in the export.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub member_sets: Vec<String>,
 }
 
 /// One region's part of an export.
@@ -44,7 +47,7 @@ impl Manifest {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let names = genesis.regions().iter().map(|region| region.name.clone());
         let regions = names.map(|region| RegionExport { region, ..Default::default() }).collect();
-        Self { version: VERSION, ledger: genesis.id(), regions }
+        Self { version: VERSION, ledger: genesis.id(), regions, member_sets: Vec::new() }
     }
 
     pub(crate) fn get_path(directory: &Path) -> PathBuf {
@@ -68,7 +71,7 @@ impl Manifest {
     }
 
     fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedStatement>> {
-        let Self { version, ledger, regions } = self;
+        let Self { version, ledger, regions, member_sets } = self;
         ensure!(*version == VERSION, "`version` is {version}; expected {VERSION}");
         ensure!(
             *ledger == genesis.id(),
@@ -80,6 +83,7 @@ impl Manifest {
             names.eq(regions.iter().map(|it| &it.region)),
             "`regions` differs from the trust root"
         );
+        crate::add_member_sets(genesis, member_sets)?;
         let verify_statement = |(region, export): (RegionId, &RegionExport)| {
             let signed: SignedStatement = decode_evidence(&export.statement)?;
             signed.verify(genesis)?;

@@ -43,6 +43,10 @@ pub async fn export_history(
         (export.statement, export.start_height) =
             (encode_base64(statement), start.statement.blocks.size);
     }
+    for region in genesis.region_ids() {
+        cluster.get_region(region).update_member_sets().await?;
+    }
+    manifest.member_sets = crate::members::encode_member_sets(genesis);
     manifest.save(directory)?;
     let total_count = statements.iter().map(|signed| signed.statement.blocks.size).sum();
     let heights = RefCell::new(manifest.regions.iter().map(|it| it.height).collect::<Vec<_>>());

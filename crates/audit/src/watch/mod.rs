@@ -92,6 +92,7 @@ impl<'a> Round<'a> {
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut witnesses = self.next.witnesses.clone();
         for other in other_watchers {
+            self.findings.extend(other.fork.clone());
             witnesses
                 .iter_mut()
                 .zip(&other.witnesses)

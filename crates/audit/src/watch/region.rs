@@ -50,6 +50,8 @@ pub(super) async fn observe_region<'a>(
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
+                // Retires old keys, and covers the heads in the checkpoints of `statement`.
+                observation.remote.update_member_sets().await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
                 return Ok(Observation { statement, head, replica_count, ..observation });
             }

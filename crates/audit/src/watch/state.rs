@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::{AuditTree, Checkpoint, Genesis, Hash};
 
-use crate::Witness;
 use crate::checkpoints::CheckpointChain;
+use crate::members::{add_member_sets, encode_member_sets, find_fork};
 use crate::readable::{decode_evidence, encode_base64, get_region_name};
+use crate::{Finding, Witness};
 
 const VERSION: u8 = 1;
 
@@ -20,6 +21,8 @@ pub struct WatchState {
     pub(super) checkpoints: CheckpointChain,
     /// The verified witnesses of each region.
     pub(super) witnesses: Vec<Vec<Witness>>,
+    /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
+    pub(super) fork: Option<Finding>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,13 +33,15 @@ struct StateDocument {
     checkpoint_tree: Frontier,
     last_checkpoint: Option<String>,
     witnesses: BTreeMap<String, Vec<String>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    member_sets: Vec<String>,
 }
 
 impl WatchState {
     /// Returns the state of a watcher that has seen nothing.
     pub fn new(genesis: &Genesis) -> Self {
         let witnesses = vec![Vec::new(); genesis.regions().len()];
-        Self { checkpoints: CheckpointChain::default(), witnesses }
+        Self { checkpoints: CheckpointChain::default(), witnesses, fork: None }
     }
 
     /// Reads the file at `path` and verifies its signatures, so it may be another party's.
@@ -57,6 +62,7 @@ impl WatchState {
             checkpoint_tree: self.checkpoints.tree.clone(),
             last_checkpoint: self.checkpoints.last.as_ref().map(encode_base64),
             witnesses: witnesses.collect(),
+            member_sets: encode_member_sets(genesis),
         };
         Ok(zledger_config::write_json(path, &document)?)
     }
@@ -76,6 +82,10 @@ impl WatchState {
             "`ledger` is {ledger}; the trust root's id is {}",
             genesis.id()
         );
+        if let Err(error) = add_member_sets(genesis, &document.member_sets) {
+            let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
+            return Ok(Self { fork, ..Self::new(genesis) });
+        }
         let last =
             document.last_checkpoint.as_deref().map(decode_evidence::<Checkpoint>).transpose()?;
         let is_last = |last: &Checkpoint| {

@@ -10,15 +10,14 @@ use serde_json::json;
 use zledger_audit::{EvidenceDocument, Finding};
 use zledger_client::api;
 
-use super::{MAX_DOCUMENT_BYTES, open_input};
+use super::{MAX_DOCUMENT_BYTES, TrustOptions, open_input};
 
 #[derive(Args)]
 pub struct Arguments {
     /// An evidence file, an entry of `alarms` in GET /v1/status, or - for standard input
     file: PathBuf,
-    /// The ledger's trust-root.json
-    #[arg(long, value_name = "FILE")]
-    trust_root: PathBuf,
+    #[command(flatten)]
+    trust: TrustOptions,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -32,7 +31,7 @@ enum Input {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
+    let genesis = arguments.trust.load_genesis()?;
     let (name, input) = (arguments.file.display(), open_input(&arguments.file)?);
     let input = serde_json::from_reader(input.take(MAX_DOCUMENT_BYTES))
         .with_context(|| format!("{name} is not an evidence file"))?;

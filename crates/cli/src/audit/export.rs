@@ -33,8 +33,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let cluster =
-        arguments.connection.open_cluster(&arguments.cluster, arguments.trust_root.as_deref())?;
+    let cluster = arguments.connection.open_cluster(
+        &arguments.cluster,
+        arguments.trust_root.as_deref().map(zledger_config::load_trust_root).transpose()?,
+    )?;
     let bar = create_progress_bar("Exporting {wide_bar} {human_pos}/{human_len} blocks");
     let report_progress = |block_count, total_count| {
         bar.set_length(total_count);

@@ -9,8 +9,8 @@ use tokio::runtime::Runtime;
 use zledger_audit::{Cluster, Failure, Finding, ReplyVerifier, SavedReply};
 
 use super::{
-    ConnectionOptions, MAX_DOCUMENT_BYTES, create_runtime, get_evidence_path, open_input,
-    report_failure, save_evidence,
+    ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
+    open_input, report_failure, save_evidence,
 };
 
 /// The chain is checked, and the lines are printed, after this many results.
@@ -20,9 +20,8 @@ const BATCH_RESULT_COUNT: u64 = 16_384;
 pub struct Arguments {
     /// One or more saved replies, single or batch, or - for standard input
     file: PathBuf,
-    /// The ledger's trust-root.json
-    #[arg(long, value_name = "FILE")]
-    trust_root: PathBuf,
+    #[command(flatten)]
+    trust: TrustOptions,
     /// Also check that this cluster's present chains contain the receipts
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
@@ -37,15 +36,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
+    let genesis = arguments.trust.load_genesis()?;
     let open_cluster = |path: &PathBuf| -> Result<_> {
-        let cluster = arguments.connection.open_cluster(path, Some(&arguments.trust_root))?;
+        let cluster = arguments.connection.open_cluster(path, Some(genesis.clone()))?;
         Ok((cluster, create_runtime()?))
     };
     let chain = arguments.cluster.as_ref().map(open_cluster).transpose()?;
     let scope = if chain.is_some() { "; all are in the present chain" } else { "" };
+    let update = chain
+        .as_ref()
+        .map_or(Ok(()), |(cluster, runtime)| runtime.block_on(cluster.update_member_sets()));
+    let genesis = chain.as_ref().map_or(genesis, |(cluster, _)| cluster.genesis().clone());
     let batch = Batch { verifier: ReplyVerifier::new(&genesis), chain, lines: Vec::new() };
-    match verify_file(arguments, batch, output) {
+    match update.and_then(|()| verify_file(arguments, batch, output)) {
         Ok(_) if arguments.json => {}
         Ok(count) => writeln!(output, "verified results: {count}; ledger {}{scope}", genesis.id())?,
         Err(failure) => {

@@ -41,8 +41,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let cluster =
-        arguments.connection.open_cluster(&arguments.cluster, arguments.trust_root.as_deref())?;
+    let cluster = arguments.connection.open_cluster(
+        &arguments.cluster,
+        arguments.trust_root.as_deref().map(zledger_config::load_trust_root).transpose()?,
+    )?;
     let (genesis, runtime) = (cluster.genesis(), create_runtime()?);
     let mut state = match arguments.state.try_exists()? {
         true => WatchState::load(&arguments.state, genesis)?,

@@ -8,6 +8,7 @@ mod bank;
 mod credential;
 mod drain;
 mod link;
+mod members;
 mod show;
 
 use anyhow::Result;
@@ -44,6 +45,8 @@ enum Command {
     /// Slow, pause or resume the crediting of transfers from other regions
     #[command(subcommand)]
     Drain(drain::Command),
+    #[command(flatten)]
+    Members(members::Command),
     /// Issue, rotate, revoke and list client credentials
     #[command(subcommand)]
     Credential(credential::Command),
@@ -58,6 +61,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Show => show::run(&connect()?).await,
             Command::Bank(command) => bank::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
+            Command::Members(command) => members::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,
         }

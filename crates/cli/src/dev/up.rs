@@ -26,6 +26,10 @@ pub(super) struct Arguments {
     /// The replicas in each region, 1 to 9 [default: 7, or that of the resumed cluster]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u8>,
+    /// Further hosts in each region for `admin add-replica`, up to 9 with the replicas [default: 0,
+    /// or that of the resumed cluster]
+    #[arg(long, value_name = "COUNT")]
+    spares: Option<u8>,
     /// The banks in each region [default: 14, or that of the resumed cluster]
     #[arg(long, value_name = "COUNT")]
     banks: Option<u16>,
@@ -57,6 +61,7 @@ fn build_options(arguments: Arguments) -> Result<ClusterOptions> {
     let topology = Topology {
         regions: arguments.regions.unwrap_or(defaults.regions),
         replica_count: arguments.replicas.unwrap_or(defaults.replica_count),
+        spare_count: arguments.spares.unwrap_or(defaults.spare_count),
         bank_count: arguments.banks.unwrap_or(defaults.bank_count),
     };
     let binary = std::env::current_exe().context("cannot locate the zledger binary")?;

@@ -181,6 +181,19 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    fn get_membership(&self) -> Arc<Membership> {
+        let chain = &self.lock_served().chain;
+        Arc::new(Membership::new(&chain.genesis, chain.region))
+    }
+
+    async fn read_membership(&self) -> Answer<Arc<Membership>> {
+        Ok(self.get_membership())
+    }
+
+    fn enroll_key(&self) -> Answer<Enrollment> {
+        refuse_request()
+    }
+
     async fn read_certified_head(&self) -> Answer<Arc<CertifiedHead>> {
         Ok(self.lock_served().chain.head.clone().unwrap())
     }

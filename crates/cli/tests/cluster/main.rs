@@ -21,6 +21,7 @@ mod imports;
 mod init_command;
 mod internal_ports;
 mod iso20022;
+mod membership;
 mod overload;
 mod proofs;
 mod reconciliation;

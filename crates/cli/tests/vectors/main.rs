@@ -7,6 +7,7 @@
 mod evidence;
 mod faults;
 mod ledger;
+mod members;
 mod values;
 
 use std::fs;
@@ -108,4 +109,9 @@ fn transfer_proofs_are_pinned() {
 #[test]
 fn evidence_of_faults_is_pinned() {
     assert_vectors("evidence.json", faults::list_evidence, faults::check_evidence);
+}
+
+#[test]
+fn member_sets_are_pinned() {
+    assert_vectors("member-sets.json", members::list_vectors, members::check_vector);
 }

@@ -4,12 +4,12 @@ use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use zledger_api::{self as api, Outcome};
 use zledger_types::{
-    AdminAction, AdminRequest, ClientIdentity, DrainLimit, LinkSettings, RegionId, RegionSettings,
-    Request,
+    AdminAction, AdminRequest, ClientIdentity, DrainLimit, LinkSettings, MemberChange, RegionId,
+    RegionSettings, Request,
 };
 
 use super::credentials::{parse_credential_id, validate_issuance};
-use super::{Caller, Shared};
+use super::{Caller, Shared, members::parse_enrollment};
 use crate::{
     Backend,
     access::{Operation, check_role},
@@ -100,6 +100,21 @@ fn validate_action(validator: &Validator, action: api::AdminAction) -> Result<Ad
         api::AdminAction::ChangeDirectory { changes } => {
             let validate = |change| super::directory::validate_change(&validator.genesis, change);
             validate_list("changes", changes, validate).map(AdminAction::ChangeDirectory)
+        }
+        api::AdminAction::AddLearner { enrollment } => {
+            Ok(AdminAction::ChangeMembers(MemberChange::AddLearner(parse_enrollment(&enrollment)?)))
+        }
+        api::AdminAction::PromoteLearner { replica } => {
+            Ok(AdminAction::ChangeMembers(MemberChange::Promote(replica)))
+        }
+        api::AdminAction::RemoveReplica { replica } => {
+            Ok(AdminAction::ChangeMembers(MemberChange::Remove(replica)))
+        }
+        api::AdminAction::RotateKey { enrollment } => {
+            Ok(AdminAction::ChangeMembers(MemberChange::RotateKey(parse_enrollment(&enrollment)?)))
+        }
+        api::AdminAction::TransferLeadership { replica } => {
+            Ok(AdminAction::TransferLeadership(replica))
         }
         api::AdminAction::ResumeDrain { source } => {
             Ok(AdminAction::ResumeDrain(parse_source(validator, source)?))

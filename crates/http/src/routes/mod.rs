@@ -8,6 +8,7 @@ pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod feed;
 pub(crate) mod iso20022;
+pub(crate) mod members;
 pub(crate) mod monitoring;
 pub(crate) mod reconciliation;
 pub(crate) mod statements;
@@ -76,6 +77,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/admin/commands", post(admin::send_command))
         .route("/v1/admin/credentials", get(credentials::list_credentials))
         .route("/v1/admin/settings", get(admin::get_settings))
+        .route("/v1/member-sets", get(members::get_member_sets))
+        .route("/v1/admin/enrollments", post(members::enroll_key))
         .route("/v1/status", get(monitoring::get_status))
         .route("/metrics", get(monitoring::get_metrics))
         .route("/healthz", get(monitoring::check_health))

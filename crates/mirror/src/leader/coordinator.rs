@@ -72,7 +72,7 @@ impl Coordinator {
         self.holders.retain(|&holder, progress| {
             self.roster.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
         });
-        self.propose_if_durable(context, view.readable_checkpoint);
+        self.propose_if_durable(context, view);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
         for (&holder, progress) in &mut self.holders {
@@ -94,11 +94,12 @@ impl Coordinator {
         }
     }
 
-    fn propose_if_durable(&mut self, context: &mut Context, readable_checkpoint: u64) {
-        let majority = usize::from(context.config.holder_count / 2 + 1);
+    fn propose_if_durable(&mut self, context: &mut Context, view: &RegionView) {
+        let member_count = view.membership.get_current().members.len();
+        let majority = member_count.min(context.config.holder_count.into()) / 2 + 1;
         let iter_numbers = || self.holders.values().flat_map(|holder| &holder.status.checkpoints);
         let durable = iter_numbers()
-            .filter(|&&number| number > self.proposed_number.max(readable_checkpoint))
+            .filter(|&&number| number > self.proposed_number.max(view.readable_checkpoint))
             .filter(|&number| iter_numbers().filter(|&other| other == number).count() >= majority);
         if let Some(&number) = durable.max() {
             self.proposed_number = number;

@@ -51,6 +51,10 @@ impl<P: Ports> Service<P> {
         deadline_us: u64,
         query: impl FnOnce(&Ledger) -> T + Send + 'static,
     ) -> Result<T, ServiceError> {
+        // No leader would answer.
+        if !self.is_member() {
+            return Err(self.describe_unavailability());
+        }
         let (sender, receiver) = oneshot::channel();
         let query = Box::new(move |ledger: &Ledger| _ = sender.send(query(ledger)));
         self.ports.send(NodeInput::Read { query, deadline_us });

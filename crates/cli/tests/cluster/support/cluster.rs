@@ -40,13 +40,14 @@ impl TestCluster {
         customize: impl FnOnce(&mut ClusterOptions),
     ) -> Self {
         let topology = Topology::new(regions, replica_count, BANKS_PER_REGION);
-        let permit = reserve_processes(topology.list_replicas().len()).await;
         let directory = tempfile::tempdir().unwrap();
-        let mut options = ClusterOptions::new(directory.path(), BINARY, topology.clone());
+        let mut options = ClusterOptions::new(directory.path(), BINARY, topology);
         // Repeated faults would otherwise lengthen the hold-down to minutes.
         options.link_settings.max_hold_down_ms = options.link_settings.hold_down_ms;
         options.snapshot_interval = Some(SNAPSHOT_INTERVAL);
         customize(&mut options);
+        let topology = options.topology.clone();
+        let permit = reserve_processes(topology.list_replicas().len()).await;
         let cluster = Cluster::start(options).await.unwrap();
         let (controller, ledger) =
             (cluster.get_controller(), Ledger::new(cluster.get_cluster_file()));

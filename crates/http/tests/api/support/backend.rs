@@ -249,6 +249,18 @@ impl Backend for MemoryBackend {
         Ok(PublishedCheckpoint { root: checkpoint.compute_hash(), checkpoint, note: String::new() })
     }
 
+    fn get_membership(&self) -> Arc<Membership> {
+        Arc::new(Membership::new(&self.genesis, self.signer.region))
+    }
+
+    async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
+        Ok(self.get_membership())
+    }
+
+    fn enroll_key(&self) -> Result<Enrollment, ServiceError> {
+        Ok(Enrollment::new(&self.signer, None))
+    }
+
     async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, ServiceError> {
         Err(ServiceError::NotFound("no certified head".into()))
     }

@@ -1,0 +1,171 @@
+//! Makes the transports and the key file follow the member sets that the replica has executed.
+//!
+//! A port refuses a certificate whose index is *retired*, rather than one that is not known to be a
+//! member's: a replica that lags, or was wiped, must accept the newer leader that updates it. The
+//! certificate authority decides who may ask, and consensus alone decides who is counted.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use zledger_config::{ServerConfig, get_replica_server_name};
+use zledger_replica::{KeyStore, Service};
+use zledger_types::{
+    Endpoints, Genesis, LATEST_HEIGHT, MemberHistory, MemberSet, Membership, RegionId, SigningKey,
+};
+use zledger_wan::{PeerReplica, RegionDirectory, Wan};
+
+use crate::ports::ServerPorts;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Where the other replicas of this region are.
+#[derive(Debug)]
+pub(crate) struct PeerBook {
+    membership: Arc<Membership>,
+    /// From the configuration file, by index.
+    configured: Vec<SocketAddr>,
+    /// The replicas that have connected, and the address that each announced.
+    announced: BTreeMap<u8, Option<SocketAddr>>,
+}
+
+impl PeerBook {
+    pub fn new(config: &ServerConfig, membership: Membership) -> Self {
+        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
+        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
+    }
+
+    pub fn is_retired(&self, replica: u8) -> bool {
+        self.membership.history.is_retired(self.membership.region, replica)
+    }
+
+    /// Like [`Self::is_retired`], but also before the endorsement, which a removed replica may
+    /// never receive.
+    pub fn is_removed(&self, replica: u8) -> bool {
+        let lacks_replica = |set: &MemberSet| !set.members.contains_key(&replica);
+        let is_leaving = self.membership.pending.as_ref().is_some_and(lacks_replica);
+        self.is_retired(replica) || (is_leaving && !lacks_replica(self.membership.get_current()))
+    }
+
+    /// Returns whether the book changed.
+    pub fn record_announcement(&mut self, replica: u8, address: Option<SocketAddr>) -> bool {
+        self.announced.insert(replica, address) != Some(address)
+    }
+
+    /// Returns the address of `replica` if it is to be dialled.
+    pub fn get_address(&self, replica: u8) -> Option<SocketAddr> {
+        let sets = [self.membership.get_current(), self.membership.get_signing_set(LATEST_HEIGHT)];
+        let member = sets.into_iter().find_map(|set| set.members.get(&replica));
+        let announced = self.announced.get(&replica);
+        if self.is_retired(replica) || (member.is_none() && announced.is_none()) {
+            return None;
+        }
+        let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
+        self.configured.get(usize::from(replica)).copied().or_else(recorded).or_else(|| *announced?)
+    }
+}
+
+/// The signing key file.
+pub(crate) struct KeyFile {
+    path: PathBuf,
+    endpoints: Option<Endpoints>,
+}
+
+impl KeyFile {
+    pub fn new(config: &ServerConfig) -> Self {
+        Self { path: config.signing_key.clone(), endpoints: config.advertise.clone() }
+    }
+}
+
+impl KeyStore for KeyFile {
+    fn load_keys(&self) -> io::Result<Vec<SigningKey>> {
+        zledger_config::load_signing_keys(&self.path).map_err(io::Error::other)
+    }
+
+    fn save_keys(&self, keys: &[SigningKey]) -> io::Result<()> {
+        zledger_config::save_signing_keys(&self.path, keys).map_err(io::Error::other)
+    }
+
+    fn generate_key(&self) -> SigningKey {
+        zledger_config::generate_signing_key()
+    }
+
+    fn get_endpoints(&self) -> Option<Endpoints> {
+        self.endpoints.clone()
+    }
+}
+
+/// What follows the member sets.
+pub(crate) struct MemberFollower {
+    pub config: ServerConfig,
+    pub genesis: Arc<Genesis>,
+    pub service: Service<ServerPorts>,
+    pub peers: watch::Sender<PeerBook>,
+    pub wan: Wan,
+}
+
+impl MemberFollower {
+    /// Applies the sets that were loaded before any port opens, and later ones as they come.
+    pub fn start(self, runtime: &tokio::runtime::Runtime) {
+        self.apply_membership(&self.service.get_membership());
+        runtime.spawn(self.run());
+    }
+
+    /// Polls, so that executing a block wakes nothing for it.
+    async fn run(self) {
+        let (mut applied, mut erase_at) = (None, None);
+        loop {
+            let (membership, now) = (self.service.get_membership(), tokio::time::Instant::now());
+            if applied.as_ref().is_none_or(|applied| !Arc::ptr_eq(applied, &membership)) {
+                self.apply_membership(&membership);
+                (applied, erase_at) = (Some(membership), Some(now));
+            }
+            if erase_at.take_if(|time| *time <= now).is_some()
+                && let Err(error) =
+                    tokio::task::block_in_place(|| self.service.erase_retired_keys())
+            {
+                tracing::warn!(%error, "cannot erase a retired signing key");
+                erase_at = Some(now + KEY_RETRY_DELAY);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn apply_membership(&self, membership: &Arc<Membership>) {
+        self.peers.send_modify(|book| book.membership = membership.clone());
+        for remote in &self.config.remote_regions {
+            if let Some(region) = self.genesis.find_region(&remote.name) {
+                let directory = build_directory(
+                    &membership.history,
+                    (region, &remote.name),
+                    &remote.wan_addresses,
+                );
+                self.wan.set_directory(region.0, directory);
+            }
+        }
+    }
+}
+
+/// Lists the replicas that can lead `region`. A `configured` address overrides a recorded one.
+fn build_directory(
+    history: &MemberHistory,
+    (region, name): (RegionId, &str),
+    configured: &[SocketAddr],
+) -> RegionDirectory {
+    let MemberSet { members, .. } = history.get_latest(region);
+    let replicas = members.iter().filter_map(|(&replica, member)| {
+        let recorded = || member.endpoints.as_ref()?.wan_address.parse().ok();
+        let address = configured.get(usize::from(replica)).copied().or_else(recorded)?;
+        Some((
+            replica,
+            PeerReplica { address, server_name: get_replica_server_name(name, replica) },
+        ))
+    });
+    let retired = (0..=u8::MAX).filter(|&replica| history.is_retired(region, replica));
+    RegionDirectory { replicas: replicas.collect(), retired: retired.collect() }
+}
