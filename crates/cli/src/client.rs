@@ -2,6 +2,7 @@
 
 pub mod account;
 pub mod admin;
+pub mod backup;
 mod checkpoint_file;
 pub mod console;
 pub mod events;
@@ -118,6 +119,6 @@ impl Options {
     }
 }
 
-fn run_to_completion(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn run_to_completion<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

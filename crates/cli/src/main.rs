@@ -48,6 +48,8 @@ enum Command {
     Reconcile(client::reconcile::Arguments),
     /// Change settings, credentials and members, with each change recorded in the chain
     Admin(client::admin::Arguments),
+    /// Create, verify and restore backups
+    Backup(client::backup::Arguments),
     /// Verify proofs and receipts, watch the chains, and export and replay the history
     Audit(audit::Arguments),
     /// Run a local cluster and inject faults into it
@@ -84,6 +86,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Console(arguments) => client::console::run(arguments),
         Command::Reconcile(arguments) => client::reconcile::run(arguments),
         Command::Admin(arguments) => client::admin::run(arguments),
+        Command::Backup(arguments) => client::backup::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
 use serde::de::DeserializeOwned;
-use zledger_api::{AdminRequest, Credential, ListReply, Outcome, Settings, Uuid};
+use zledger_api::{AdminRequest, CertifiedHead, Credential, ListReply, Outcome, Settings, Uuid};
 
 use crate::{Client, Error, region::Lane, retry::Call};
 
@@ -29,6 +29,17 @@ impl Client {
     /// Lists the credentials that `region` has issued or revoked.
     pub async fn list_credentials(&self, region: &str) -> Result<Vec<Credential>, Error> {
         Ok(self.read_admin_route::<ListReply<_>>(region, "/v1/admin/credentials").await?.results)
+    }
+
+    /// Lists the highest head of each other region that `region` has recorded.
+    pub async fn list_recorded_heads(&self, region: &str) -> Result<Vec<CertifiedHead>, Error> {
+        Ok(self.read_admin_route::<ListReply<_>>(region, "/v1/admin/recorded-heads").await?.results)
+    }
+
+    /// Reads the encoded page of log entries that starts at `first` and ends at `last` or earlier.
+    pub async fn get_log_page(&self, region: &str, first: u64, last: u64) -> Result<Bytes, Error> {
+        let path = format!("/v1/admin/log?first={first}&last={last}");
+        self.send_raw_request(region, Method::GET, &path, Bytes::new()).await
     }
 
     async fn read_admin_route<Reply: DeserializeOwned>(

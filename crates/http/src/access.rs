@@ -17,6 +17,7 @@ pub(crate) enum Operation {
     ReadActivity,
     ExportBlocks,
     Administer,
+    BackUp,
     ReadSettings,
 }
 
@@ -42,6 +43,7 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             "only a bank, the operator or the auditor may read a feed or a statement",
         ),
         Operation::Administer => (principal == Operator, "only the operator may administer"),
+        Operation::BackUp => (principal == Operator, "only the operator may back up a region"),
         Operation::ReadSettings => (
             matches!(principal, Operator | Auditor),
             "only the operator or the auditor may read the settings",

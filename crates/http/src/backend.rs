@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
+    CertifiedHead, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
     PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
     RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
     StatementPage, StatementQuery, TransferId, TransferRecord,
@@ -76,6 +76,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Enrolls a stored signing key that no member set lists.
     fn enroll_key(&self) -> Result<Enrollment, ServiceError>;
+
+    /// Encodes the page of the first committed log entries in `heights`, which is not empty and
+    /// counts from 1.
+    fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>>;
+
+    /// Reads, linearizably, the highest head of each other region that this region has recorded.
+    fn read_recorded_heads(&self) -> impl Reply<Cut>;
 
     /// Reads the region's latest certified head.
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>>;

@@ -125,7 +125,7 @@ async fn admit_request(
     })?;
     let last_segment = route.rsplit('/').next();
     let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup" | "iso20022"));
-    let is_large_read = matches!(last_segment, Some("lookup" | "proof" | "reconciliation"))
+    let is_large_read = matches!(last_segment, Some("lookup" | "proof" | "log" | "reconciliation"))
         || route.starts_with("/v1/audit/");
     let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };
     let length = body.size_hint().exact().unwrap_or(limit as u64);

@@ -7,7 +7,7 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, checkpoints, credentials, directory, feed, iso20022, members,
+    accounts, admin, audit, backup, checkpoints, credentials, directory, feed, iso20022, members,
     monitoring, reconciliation, statements, supply, transfers,
 };
 
@@ -50,6 +50,8 @@ use crate::routes::{
         audit::export_blocks,
         admin::send_command,
         admin::get_settings,
+        backup::read_log,
+        backup::list_recorded_heads,
         credentials::list_credentials,
         members::get_member_sets,
         members::enroll_key,

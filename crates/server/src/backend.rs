@@ -7,7 +7,7 @@ use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
+    CertifiedHead, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
     PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
     RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
     StatementPage, StatementQuery, TransferId, TransferRecord,
@@ -90,6 +90,14 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn enroll_key(&self) -> Result<Enrollment, ServiceError> {
         self.0.enroll_key()
+    }
+
+    fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
+        self.0.read_log(heights)
+    }
+
+    fn read_recorded_heads(&self) -> impl Reply<Cut> {
+        self.0.read_recorded_heads()
     }
 
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {

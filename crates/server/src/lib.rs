@@ -28,7 +28,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use zledger_config::{ServerConfig, identify_client};
 use zledger_http::ServeOptions;
-pub use zledger_replica::DiskOrigin;
+pub use zledger_replica::{DiskOrigin, RestoreScope};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Settings};
 use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Membership, PublicKey, Signer};

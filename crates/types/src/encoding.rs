@@ -52,6 +52,7 @@ pub enum Tag {
     EndorsedMemberSet = 71,
     Applicant = 72,
     Enrollment = 73,
+    LogPage = 80,
     ScrubPosition = 75,
     SegmentBoundary = 90,
     PostingPage = 91,

@@ -103,6 +103,14 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn read_log(&self, _: RangeInclusive<u64>) -> Answer<Vec<u8>> {
+        refuse_request()
+    }
+
+    async fn read_recorded_heads(&self) -> Answer<zledger_types::Cut> {
+        refuse_request()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         None
     }

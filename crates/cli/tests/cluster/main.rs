@@ -7,6 +7,7 @@ mod account_status;
 mod administration;
 mod amounts;
 mod auditing;
+mod backup;
 mod bench_command;
 mod checkpoints;
 mod credentials;

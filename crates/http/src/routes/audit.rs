@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tokio::{sync::Semaphore, time::Instant};
 use utoipa::IntoParams;
 use zledger_api as api;
-use zledger_types::{AuditTree, Hash, TreeHead};
+use zledger_types::{AuditTree, CertifiedHead, Hash, TreeHead};
 
 use super::{Caller, Shared};
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
     access::{Operation, check_role},
     decode::Query,
     error::{Error, Result},
-    render::{encode_base64, encode_json},
+    render::{Renderer, encode_base64, encode_json},
     service::Service,
 };
 
@@ -34,7 +34,7 @@ impl Throttle {
         Self(Arc::new(Semaphore::new(1)))
     }
 
-    async fn run_job<T>(&self, job: impl Future<Output = T>) -> T {
+    pub async fn run_job<T>(&self, job: impl Future<Output = T>) -> T {
         let permit = self.0.clone().acquire_owned().await.expect("never closed");
         let start_time = Instant::now();
         let output = job.await;
@@ -101,11 +101,15 @@ pub(crate) struct PageQuery {
 )]
 pub(crate) async fn get_head<B: Backend>(State(service): Shared<B>, _: Query) -> Result<Response> {
     let certified = service.backend.read_certified_head().await?;
-    Ok(encode_json(&api::CertifiedHead {
-        region: service.renderer.get_name(certified.head.region),
+    Ok(encode_json(&render_head(&service.renderer, &certified)))
+}
+
+pub(super) fn render_head(renderer: &Renderer, certified: &CertifiedHead) -> api::CertifiedHead {
+    api::CertifiedHead {
+        region: renderer.get_name(certified.head.region),
         blocks: render_tree(certified.head.blocks),
-        head: encode_base64(&*certified),
-    }))
+        head: encode_base64(certified),
+    }
 }
 
 /// Signs, with `nonce`, the trees of everything that the region committed before this request.
@@ -210,16 +214,23 @@ pub(crate) async fn export_blocks<B: Backend>(
     read_page(&service, &service.export_throttle, AuditTree::Blocks, query).await
 }
 
+impl PageQuery {
+    pub fn to_range(&self) -> Result<std::ops::RangeInclusive<u64>> {
+        let Self { first, last } = *self;
+        if !(1..=last).contains(&first) {
+            return Err(Error::for_invalid_field("first", first, format!("expected 1 to {last}")));
+        }
+        Ok(first..=last)
+    }
+}
+
 async fn read_page<B: Backend>(
     service: &Service<B>,
     throttle: &Throttle,
     tree: AuditTree,
-    PageQuery { first, last }: PageQuery,
+    query: PageQuery,
 ) -> Result<Response> {
-    if !(1..=last).contains(&first) {
-        return Err(Error::for_invalid_field("first", first, format!("expected 1 to {last}")));
-    }
-    let page = throttle.run_job(service.backend.read_page(tree, first..=last)).await?;
+    let page = throttle.run_job(service.backend.read_page(tree, query.to_range()?)).await?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], page).into_response())
 }
 

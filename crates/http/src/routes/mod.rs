@@ -3,6 +3,7 @@
 pub(crate) mod accounts;
 pub(crate) mod admin;
 pub(crate) mod audit;
+pub(crate) mod backup;
 pub(crate) mod checkpoints;
 pub(crate) mod credentials;
 pub(crate) mod directory;
@@ -76,6 +77,8 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/audit/blocks", get(audit::export_blocks))
         .route("/v1/admin/commands", post(admin::send_command))
         .route("/v1/admin/credentials", get(credentials::list_credentials))
+        .route("/v1/admin/log", get(backup::read_log))
+        .route("/v1/admin/recorded-heads", get(backup::list_recorded_heads))
         .route("/v1/admin/settings", get(admin::get_settings))
         .route("/v1/member-sets", get(members::get_member_sets))
         .route("/v1/admin/enrollments", post(members::enroll_key))

@@ -1,6 +1,8 @@
 //! What each credential may and may not do.
 
-use serde_json::json;
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
 use zledger_client::{Client, ClientConfig, Error, Method, api::Uuid};
 use zledger_types::{Reason, Status};
 
@@ -22,6 +24,11 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
     let bulk = json!({"id": Uuid::new_v4(), "currency": "EUR", "items": items});
     let readers = &["bank-1", "treasury", "operator", "auditor"];
     let statement_path = format!("/v1/audit/statement?nonce={}", "0".repeat(64));
+    let transfer_path = format!("/v1/transfers/{}?bank=1", Uuid::nil());
+    let proof_path = transfer_path.replace('?', "/proof?");
+    // Another bank gets the reply for a transfer that does not exist.
+    let transfer_readers = &["bank-1", "bank-2", "bank-3", "operator", "auditor"];
+    let command = json!({"id": Uuid::new_v4(), "action": {"resume_drain": {}}});
     let routes: [(_, _, &[&str]); _] = [
         ("/v1/accounts", Some(opening.clone()), &["bank-1"]),
         ("/v1/accounts/batch", Some(json!({"items": [opening]})), &["bank-1"]),
@@ -46,23 +53,73 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/audit/blocks?first=1&last=1", None, &["auditor"]),
         ("/v1/status", None, &CREDENTIALS[..6]),
         ("/metrics", None, &CREDENTIALS[..6]),
+        ("/healthz", None, &CREDENTIALS[..6]),
+        ("/readyz", None, &CREDENTIALS[..6]),
+        ("/openapi.json", None, &CREDENTIALS[..6]),
+        ("/v1/checkpoints/1", None, &CREDENTIALS[..6]),
+        ("/v1/audit/head", None, &CREDENTIALS[..6]),
+        (&transfer_path, None, transfer_readers),
+        (&proof_path, None, transfer_readers),
+        ("/v1/transfers/lookup", Some(json!({"ids": [Uuid::nil()], "bank": 1})), transfer_readers),
+        ("/v1/events?bank=1", None, &["bank-1", "operator", "auditor"]),
+        ("/v1/accounts/sg:1:1/statement", None, &["bank-1", "operator", "auditor"]),
+        ("/v1/admin/commands", Some(command), &["operator"]),
+        ("/v1/admin/settings", None, &["operator", "auditor"]),
+        ("/v1/admin/credentials", None, &["operator", "auditor"]),
+        ("/v1/admin/log?first=1&last=1", None, &["operator"]),
+        ("/v1/admin/recorded-heads", None, &["operator"]),
     ];
+    assert_rules_cover_description(
+        &cluster,
+        routes.iter().map(|(path, body, _)| (*path, body.is_some())),
+    )
+    .await;
     for credential in CREDENTIALS {
-        let client = cluster.create_client(credential);
+        let client = cluster.create_client(credential).with_retries(false);
         for (path, body, permitted) in &routes {
             let method = if body.is_some() { Method::POST } else { Method::GET };
             let body = body.as_ref().map(ToString::to_string).unwrap_or_default();
             let submission_count = cluster.lock_state("sg").submissions.len();
-            match client.send_raw_request("sg", method, path, body).await {
-                Ok(_) => assert!(permitted.contains(&credential), "{credential} reached {path}"),
-                Err(error) => {
-                    assert!(!permitted.contains(&credential), "{credential}, {path}: {error}");
-                    assert_eq!(error.get_problem().unwrap().status, 403);
-                    assert_eq!(cluster.lock_state("sg").submissions.len(), submission_count);
-                }
+            let result = client.send_raw_request("sg", method, path, body).await;
+            let status = result.as_ref().err().and_then(Error::get_problem).map(|it| it.status);
+            if permitted.contains(&credential) {
+                // The test's backend has no data for some routes.
+                let has_reached_backend = result.is_ok() || matches!(status, None | Some(404));
+                assert!(has_reached_backend, "{credential}, {path}: {result:?}");
+            } else {
+                assert_eq!(status, Some(403), "{credential}, {path}: {result:?}");
+                assert_eq!(cluster.lock_state("sg").submissions.len(), submission_count);
             }
         }
     }
+}
+
+/// Fails for an operation of the OpenAPI description that none of `requests` calls. Each request is
+/// a path, and whether it is a POST.
+async fn assert_rules_cover_description(
+    cluster: &Cluster,
+    requests: impl Iterator<Item = (&str, bool)>,
+) {
+    let client = cluster.create_client("auditor");
+    let body = client.send_raw_request("sg", Method::GET, "/openapi.json", "").await.unwrap();
+    let description: Value = serde_json::from_slice(&body).unwrap();
+    let mut operations = BTreeSet::new();
+    for (template, methods) in description["paths"].as_object().unwrap() {
+        operations
+            .extend(methods.as_object().unwrap().keys().map(|method| (&**template, &**method)));
+    }
+    let mut uncovered = operations.clone();
+    for (path, is_post) in requests {
+        let segments: Vec<_> = path.split('?').next().unwrap().split('/').collect();
+        // A literal segment sorts before a parameter, and also wins in the router.
+        let operation = operations.iter().find(|(template, method)| {
+            *method == if is_post { "post" } else { "get" }
+                && template.split('/').count() == segments.len()
+                && template.split('/').zip(&segments).all(|(a, b)| a == *b || a.starts_with('{'))
+        });
+        uncovered.remove(operation.unwrap_or_else(|| panic!("{path} is not described")));
+    }
+    assert!(uncovered.is_empty(), "these routes have no rule in this test: {uncovered:?}");
 }
 
 /// Returns whether each way of reading bank 1's transfer `id` finds it, or its error's text.

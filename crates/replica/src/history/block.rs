@@ -40,7 +40,7 @@ impl Format for BlockRecord {
 }
 
 /// Returns the block in `entry`.
-pub(crate) fn decode_block(entry: &Entry) -> io::Result<Block> {
+pub fn decode_block(entry: &Entry) -> io::Result<Block> {
     if entry.payload.is_empty() {
         return Ok(Block::default());
     }

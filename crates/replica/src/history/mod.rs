@@ -23,7 +23,8 @@ use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
 
-pub(crate) use self::block::{BlockRecord, ExecutedBlock, decode_block, report_rewritten_block};
+pub use self::block::decode_block;
+pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block};
 pub(crate) use self::files::{
     DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
 };

@@ -112,7 +112,11 @@ impl<P: Ports> Service<P> {
     }
 
     /// Catches up if `tree` has fewer than `size` leaves here.
-    async fn wait_for_size(&self, tree: AuditTree, size: u64) -> Result<(), ServiceError> {
+    pub(super) async fn wait_for_size(
+        &self,
+        tree: AuditTree,
+        size: u64,
+    ) -> Result<(), ServiceError> {
         let get_size = || match tree {
             AuditTree::Blocks => self.context.history.get_height(),
             AuditTree::Checkpoints => {

@@ -7,6 +7,7 @@ mod activity;
 mod admin;
 mod attestation;
 mod audit;
+mod backup;
 mod members;
 mod proofs;
 mod reads;

@@ -149,6 +149,14 @@ impl Backend for MemoryBackend {
         Ok(RegionSettings { administration: self.get_administration(), ..Default::default() })
     }
 
+    async fn read_log(&self, _: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
+        Ok(Vec::new())
+    }
+
+    async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
+        Ok(Cut::new(self.genesis.regions().len()))
+    }
+
     fn get_leader(&self) -> Option<u8> {
         self.lock_state().leader
     }

@@ -1,0 +1,91 @@
+//! Writes a replica's data directory from a backup. The replica rebuilds its derived files itself.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use serde::Serialize;
+use zledger_replica::{RestoreScope, restore_directory};
+use zledger_storage::{Disk, FileSystemDisk};
+use zledger_types::{Genesis, Signer};
+
+use crate::{Archive, Clearance, Progress, Verification, verify_backup};
+
+/// Where and how to restore.
+#[derive(Clone, Copy, Debug)]
+pub struct RestoreOptions<'a> {
+    /// The replica's data directory.
+    pub data_directory: &'a Path,
+    /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
+    pub marker_path: &'a Path,
+    /// Whether the rest of the region is restored too.
+    pub scope: RestoreScope,
+    /// Whether to rename a data directory that is not empty, instead of failing.
+    pub moves_aside: bool,
+    /// Random bytes that key the replica's id index.
+    pub index_secret: [u8; 16],
+}
+
+/// The result of a restore.
+#[derive(Clone, Debug, Serialize)]
+pub struct RestoreReport {
+    /// What was restored.
+    #[serde(flatten)]
+    pub verification: Verification,
+    /// The new path of the former data directory.
+    pub previous_directory: Option<PathBuf>,
+}
+
+/// Verifies `archive`, and only then writes the data directory of `signer`'s replica.
+pub fn restore_backup(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    signer: &Signer,
+    options: RestoreOptions<'_>,
+    report_progress: Progress<'_>,
+) -> Result<RestoreReport> {
+    let RestoreOptions { data_directory, marker_path, scope, moves_aside, index_secret } = options;
+    let name = &archive.manifest.region;
+    ensure!(
+        archive.region == signer.region,
+        "the backup is of {name}, which is not this replica's region"
+    );
+    let mut disk = open_disk(data_directory)?;
+    let is_empty = disk.list()?.is_empty();
+    ensure!(
+        is_empty || moves_aside,
+        "{data_directory:?} is not empty; pass --move-aside to rename it"
+    );
+    let verification = verify_backup(archive, genesis, report_progress)?;
+    if scope == RestoreScope::Region {
+        Clearance::require(archive, &verification)?;
+    }
+    let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
+    if !is_empty {
+        disk = open_disk(data_directory)?;
+    }
+    if scope == RestoreScope::Region && marker_path.try_exists()? {
+        fs::remove_file(marker_path).with_context(|| format!("cannot remove {marker_path:?}"))?;
+    }
+    let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
+    restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
+        .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
+    Ok(RestoreReport { verification, previous_directory })
+}
+
+fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>> {
+    let creation = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    creation.with_context(|| format!("cannot create {directory:?}"))?;
+    Ok(Arc::new(FileSystemDisk::new(directory).context("the replica must be stopped")?))
+}
+
+fn move_aside(directory: &Path) -> Result<PathBuf> {
+    let suffix = Timestamp::now().strftime("before-%Y%m%dT%H%M%S%.3fZ").to_string();
+    let path = directory.with_added_extension(suffix);
+    fs::rename(directory, &path)
+        .with_context(|| format!("cannot rename {directory:?} to {path:?}"))?;
+    Ok(path)
+}

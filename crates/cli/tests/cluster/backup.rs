@@ -1,0 +1,184 @@
+//! `zledger backup`: online and incremental copies, their verification, and restores.
+
+use std::fs;
+
+use serde_json::Value;
+use zledger_client::api::OutcomeStatus::Settled;
+use zledger_testbed::ReplicaName;
+use zledger_types::encoding::Format;
+
+use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+
+const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
+
+fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
+    format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
+}
+
+/// Extends the backup of `sg` until it has everything that is committed now.
+async fn back_up(cluster: &TestCluster) -> Value {
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_for_value("the backup is current", async || {
+        let report = cluster.run_json("backup create backup --region sg").await;
+        (report["height"].as_u64() >= Some(height)).then_some(report)
+    })
+    .await
+}
+
+/// Starts `sg` and `fra`, backs up `sg`, settles 30 more in `fra`, and kills all of `sg`.
+async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
+    let cluster = TestCluster::start(&["sg", "fra"], replica_count).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 30).await;
+    assert!(cluster.run_failing("backup check backup").await.contains("is running"));
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
+    (cluster, replicas)
+}
+
+#[tokio::test]
+async fn restored_replica_catches_up_from_an_incremental_backup() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    cluster.open_account("sg:1:1", 100).await;
+    let first = back_up(&cluster).await["height"].as_u64().unwrap();
+    let first_file = cluster.controller.get_directory().join(format!("backup/blocks-{:020}", 1));
+    let first_contents = fs::read(&first_file).unwrap();
+    cluster.open_account("sg:2:1", 0).await;
+    let second = back_up(&cluster).await;
+    assert!(
+        second["copied_block_count"].as_u64().unwrap() + first
+            <= second["height"].as_u64().unwrap()
+    );
+    assert_eq!(fs::read(&first_file).unwrap(), first_contents);
+    let report = cluster.run_json(VERIFY).await;
+    assert_eq!(
+        (&report["certified_height"], &report["account_count"]),
+        (&second["height"], &2.into())
+    );
+
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    assert!(cluster.run_failing(&format_restore(&replicas[0])).await.contains("must be stopped"));
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&format_restore(&replicas[0])).await;
+    cluster.remove_marker(&replicas[0]);
+
+    // The restored replica is no part of a majority until it has caught up.
+    for replica in &replicas[..2] {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    wait_until("the restored replica waits for the third", async || {
+        let status = cluster.get_replica_status(&replicas[0]).await;
+        status
+            .and_then(|it| it.waiting_for)
+            .is_some_and(|it| it.contains("1 proven, 0 unverified, 1 behind"))
+    })
+    .await;
+    cluster.restart_replicas(&replicas).await;
+    let client = cluster.pin_client("bank-2", &replicas[0]).with_retries(true);
+    assert_eq!(client.get_account(&"sg:2:1".into()).await.unwrap().available.as_str(), "7");
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn verification_refuses_a_damaged_shortened_or_rewritten_backup() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let request = build_transfer("sg:1:1", "sg:2:1", 1);
+    cluster.send_transfer(&request).await;
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("a head covers the transfer", async || {
+        let head = cluster.get_client("auditor").get_certified_head("sg").await;
+        head.is_ok_and(|head| head.blocks.size >= height)
+    })
+    .await;
+    cluster.run_json("backup create backup --region sg").await;
+    let path = cluster.controller.get_directory().join(format!("backup/blocks-{:020}", 1));
+    let original = fs::read(&path).unwrap();
+
+    let mut changed = original.clone();
+    let offset = changed.windows(16).position(|bytes| bytes == request.id.as_bytes()).unwrap();
+    changed[offset] ^= 1;
+    let add_checksum = |page: &[u8]| [&zledger_merkle::hash_leaf(page).0, page].concat();
+    let mut shortened = zledger_replica::LogPage::decode(&original[32..]).unwrap();
+    shortened.0.pop();
+    for (contents, expected_cause) in [
+        (changed.clone(), "do not match its checksum"),
+        (add_checksum(&changed[32..]), "not the ones that the region signed"),
+        (add_checksum(&shortened.encode()), "No such file"),
+    ] {
+        fs::write(&path, contents).unwrap();
+        let message = cluster.run_failing(VERIFY).await;
+        assert!(message.contains(expected_cause), "{message}");
+    }
+    fs::write(&path, original).unwrap();
+    cluster.run_json(VERIFY).await;
+    let refusal = cluster.run_failing("backup create backup --region sg --credential bank-1").await;
+    assert!(refusal.contains("HTTP 403"), "{refusal}");
+}
+
+#[tokio::test]
+async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
+    let (cluster, replicas) = lose_region(3).await;
+    let restore_all = |replica| format!("{} --whole-region", format_restore(replica));
+    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
+    let refusal = cluster.run_failing("backup check backup").await;
+    assert!(
+        refusal.contains("fra has seen height") && refusal.contains("beyond the backup"),
+        "{refusal}"
+    );
+    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
+
+    let config = format!("replicas/sg-{}/server.toml", replicas[0].index);
+    cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
+    cluster.run_json("backup check backup").await;
+    for replica in &replicas {
+        cluster.run_json(&restore_all(replica)).await;
+    }
+    cluster.restart_replicas(&replicas).await;
+    let request = build_transfer("sg:1:1", "fra:2:1", 5);
+    cluster.send_transfer(&request).await;
+    assert_eq!(cluster.wait_until_final(&request).await, (Settled, None));
+    assert_eq!(cluster.get_balances("sg:1:1").await, (55, 0));
+    for region in ["sg", "fra"] {
+        assert_eq!(cluster.get_newest_status(region).await.alarms, []);
+    }
+    back_up(&cluster).await;
+    cluster.run_json(VERIFY).await;
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn unreachable_region_and_rollback_each_need_explicit_consent() {
+    let (cluster, replicas) = lose_region(1).await;
+    let peer = [ReplicaName::new("fra", 0)];
+    cluster.kill_replicas(&peer).await;
+    let refusal = cluster.run_failing("backup check backup --accept-rollback --timeout 1").await;
+    assert!(refusal.contains("pass --skip-region fra"), "{refusal}");
+    cluster.run_json("backup check backup --skip-region fra --timeout 1").await;
+
+    // A failed check withdraws the earlier clearance.
+    cluster.restart_replicas(&peer).await;
+    cluster.run_failing("backup check backup --skip-region fra").await;
+    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
+    cluster.run_failing(&restore).await;
+
+    let clearance = cluster.run_json("backup check backup --accept-rollback").await;
+    assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
+    cluster.run_json(&restore).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+    wait_until("fra raises an alarm about sg", async || {
+        cluster
+            .get_newest_status("fra")
+            .await
+            .alarms
+            .iter()
+            .any(|alarm| alarm.region.as_str() == "sg")
+    })
+    .await;
+}

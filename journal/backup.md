@@ -1,0 +1,30 @@
+# Backup and restore
+
+## What to copy
+
+| Option | Verdict |
+|---|---|
+| The data directory | The log's tail and the index change during the copy, the files are one replica's, and nothing in them is signed |
+| The auditor's export | It has events, not log entries. Terms, ignored commands and consensus entries are missing, so a replica could not continue from it |
+| The log's entries, up to a certified head | Chosen. Increments are suffixes, the server decodes nothing, and execution checks all of it against one majority signature |
+
+A restore then executes the whole log twice, once to verify it and once at the start. Restore time
+grows with the history. Including a snapshot would bound it, but no signature covers a snapshot's accounts.
+
+## When to compare with the other regions
+
+The first design started the restored region with writes gated until each peer had answered. That is too
+late: the region seals and certifies heads even without client writes, the first head to reach a peer
+raises the rollback alarm, and an operator who then finds a better disk has lost the chance to use it.
+It also puts a check on the write path.
+
+The comparison is therefore made while the region is stopped, and a directory that may vote is written
+only after it. Its result is a file in the backup, so that the hosts need no operator's key, and all get
+the same verdict.
+
+Heads are recorded about once a second, so an online backup of a connected region is always behind. A
+check that always fails would only train operators to override it. `create --from-disk` exists for that
+reason: one surviving disk completes the backup.
+
+A restored region skips 2^24 terms. Otherwise its new entries could have the height and term of lost
+ones, and both Raft and an incremental backup would take them to be the same.
