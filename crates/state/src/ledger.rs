@@ -193,10 +193,11 @@ impl Ledger {
             height: self.height() + 1,
             time_ms: self.chain.time_ms,
         };
+        // Either step can reject the command, and only the second changes the state itself.
+        let administration = self.relations.administration.apply(context, request)?;
         Arc::make_mut(&mut self.relations.membership)
             .execute_action(&request.action, context.height)?;
-        let administration = &mut self.relations.administration;
-        *administration = Arc::new(administration.apply(context, request)?);
+        self.relations.administration = Arc::new(administration);
         Ok(())
     }
 

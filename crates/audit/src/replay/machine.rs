@@ -196,9 +196,11 @@ impl Machine {
             Request::Administer(request) => {
                 let (region, height, time_ms) = (self.region, self.headers.size(), self.time_ms);
                 let context = AdminContext { genesis, region, height, time_ms };
-                (self.membership.execute_action(&request.action, height))
-                    .and_then(|()| self.administration.apply(context, request))
-                    .map(|next| self.administration = next)
+                self.administration.apply(context, request).and_then(|next| {
+                    self.membership.execute_action(&request.action, height)?;
+                    self.administration = next;
+                    Ok(())
+                })
             }
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
