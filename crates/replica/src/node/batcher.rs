@@ -1,7 +1,11 @@
 //! The leader's queues, and the blocks that it forms from them.
 //!
-//! Local requests go first in every block, then control commands, then the deliveries that the
-//! pacer allows. The banks share the submission queues fairly.
+//! Blocks are proposed in *rounds*, each replicated and synced as a whole. A round takes small
+//! submissions first, then large ones, control commands, and the deliveries that the pacer allows.
+//! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
+//! only that block, and the rest executes while the next round commits.
+//!
+//! The banks share the submission queues fairly.
 
 use std::collections::VecDeque;
 
@@ -17,11 +21,11 @@ use crate::fair_queue::FairQueue;
 const MAX_SMALL_WEIGHT: usize = 64;
 /// The capacity of each submission queue, of which one bank gets at most half.
 const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
-/// A block takes no further small submission, large submission or control command, respectively,
+/// A round takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
-const BLOCK_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
-/// The most delivery weight that may be proposed and not yet executed.
-const MAX_UNEXECUTED_DELIVERY_WEIGHT: usize = 8192;
+const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
+/// One replay slice executes while the next commits. A third would wait, and local requests behind it.
+const MAX_UNEXECUTED_SLICE_COUNT: usize = 2;
 /// More queued delivery weight than this is a backlog, and not live traffic.
 const BACKLOG_WEIGHT: usize = 1024;
 
@@ -70,9 +74,9 @@ struct Queued {
 /// A proposed block that the leader has not executed yet.
 struct Unexecuted {
     height: u64,
-    delivery_weight: usize,
-    /// The arrival of its oldest small submission.
-    arrived_at_us: Option<u64>,
+    has_slice: bool,
+    /// The arrival of each of its small submissions.
+    arrival_times_us: Vec<u64>,
 }
 
 /// The state of one uninterrupted leadership.
@@ -131,7 +135,7 @@ impl Batcher {
         while let Some(block) =
             self.unexecuted.pop_front_if(|block| block.height <= executed_height)
         {
-            if let Some(arrived_at_us) = block.arrived_at_us {
+            for arrived_at_us in block.arrival_times_us {
                 self.pacer.record_latency(now.monotonic_us - arrived_at_us);
             }
         }
@@ -142,32 +146,55 @@ impl Batcher {
     pub fn get_due_time_us(&self) -> u64 {
         if !(self.small.is_empty() && self.large.is_empty() && self.controls.items.is_empty()) {
             0
-        } else if !self.deliveries.items.is_empty() && self.get_delivery_window() > 0 {
+        } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
         } else {
             self.seal_timer.get_due_time_us()
         }
     }
 
-    /// Forms the block at `height`, and the answers to the submissions that it took.
-    pub fn build_block(&mut self, height: u64, now: Now) -> (Block, Vec<Answer>) {
-        let mut block = Block { time_ms: now.unix_ms, ..Block::default() };
-        let [small_weight, large_weight, control_weight] = BLOCK_WEIGHTS;
-        let mut submissions = self.small.take(small_weight);
-        let arrived_at_us = submissions.iter().map(|queued| queued.arrived_at_us).min();
-        submissions.extend(self.large.take(large_weight));
-        let answers = (submissions.into_iter())
-            .map(|queued| (queued.origin, self.place(queued.submission, height, &mut block)))
-            .collect();
+    /// Forms a round of one or two blocks from `height` on, and the answers to the submissions
+    /// that it took.
+    pub fn build_round(&mut self, height: u64, now: Now) -> (Vec<Block>, Vec<Answer>) {
+        let [small_weight, large_weight, control_weight] = ROUND_WEIGHTS;
+        let (small, large) = (self.small.take(small_weight), self.large.take(large_weight));
+        let mut commands = self.controls.take(control_weight);
+        let delivery_weight = self.take_deliveries(&mut commands);
+        let has_slice = delivery_weight > MAX_SMALL_WEIGHT;
+        let is_split = !small.is_empty() && (has_slice || !large.is_empty());
+        let last = usize::from(is_split);
+        let last_height = height + last as u64;
+
+        let arrival_times_us = small.iter().map(|queued| queued.arrived_at_us).collect();
+        self.unexecuted.push_back(Unexecuted { height, has_slice: false, arrival_times_us });
+        if has_slice {
+            let arrival_times_us = Vec::new();
+            self.unexecuted.push_back(Unexecuted { height: last_height, has_slice, arrival_times_us });
+        }
+        if !large.is_empty() {
+            self.pacer.record_bulk_work();
+        }
+
+        let mut blocks = vec![Block { time_ms: now.unix_ms, ..Block::default() }; last + 1];
+        let mut answers = Vec::with_capacity(small.len() + large.len());
+        for (submissions, index) in [(small, 0), (large, last)] {
+            for Queued { origin, submission, .. } in submissions {
+                let placement = self.place(submission, height + index as u64, &mut blocks[index]);
+                answers.push((origin, placement));
+            }
+        }
         self.keys.evict();
-        block.commands = self.controls.take(control_weight);
-        let delivery_weight = self.take_deliveries(&mut block);
-        let weight =
-            block.requests.iter().map(Request::get_weight).sum::<usize>() + delivery_weight;
-        block.is_sealed =
-            self.seal_timer.record_block(now.monotonic_us, self.classify(&block), weight);
-        self.unexecuted.push_back(Unexecuted { height, delivery_weight, arrived_at_us });
-        (block, answers)
+        blocks[last].commands = commands;
+        blocks[last].is_sealed = self.record_round(&blocks, delivery_weight, now);
+        (blocks, answers)
+    }
+
+    /// Returns whether to seal the last of `blocks`.
+    fn record_round(&mut self, blocks: &[Block], delivery_weight: usize, now: Now) -> bool {
+        let requests = blocks.iter().flat_map(|block| &block.requests);
+        let weight = requests.map(Request::get_weight).sum::<usize>() + delivery_weight;
+        let content = blocks.iter().map(|block| self.classify(block)).max();
+        self.seal_timer.record_block(now.monotonic_us, content.unwrap_or(Unsealed::Nothing), weight)
     }
 
     fn place(
@@ -197,21 +224,18 @@ impl Batcher {
     }
 
     /// Returns the weight taken. A delivery may depend on any earlier control command.
-    fn take_deliveries(&mut self, block: &mut Block) -> usize {
-        let window = if self.controls.items.is_empty() { self.get_delivery_window() } else { 0 };
-        let mut taken = 0;
-        while taken < window
-            && let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
-        {
-            taken += command.get_weight();
-            block.commands.push(command);
+    fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
+        let queued_weight = self.deliveries.weight;
+        if self.controls.items.is_empty() && self.can_propose_slice() {
+            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight)) {
+                commands.push(command);
+            }
         }
-        taken
+        queued_weight - self.deliveries.weight
     }
 
-    fn get_delivery_window(&self) -> usize {
-        let unexecuted = self.unexecuted.iter().map(|block| block.delivery_weight).sum();
-        MAX_UNEXECUTED_DELIVERY_WEIGHT.saturating_sub(unexecuted)
+    fn can_propose_slice(&self) -> bool {
+        self.unexecuted.iter().filter(|block| block.has_slice).count() < MAX_UNEXECUTED_SLICE_COUNT
     }
 
     fn classify(&self, block: &Block) -> Unsealed {

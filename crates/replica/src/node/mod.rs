@@ -17,7 +17,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_consensus::{Consensus, Marker, Status};
+use zledger_consensus::{Consensus, Entry, Marker, Status};
 use zledger_storage::LogReader;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Command, DiskAttestation, Now, Position, ReplicaSignature, Request};
@@ -37,9 +37,6 @@ use crate::{Actor, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Ports}
 pub(crate) const TICK_US: u64 = 10_000;
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
-/// Batching is self-clocked: a block is formed as soon as fewer than this many are uncommitted.
-/// A second one saves no latency when syncs are scarce; see `journal/spare-followers.md`.
-const MAX_UNCOMMITTED_BLOCKS: u64 = 1;
 /// The most payload that may wait in the executor's queue.
 const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
 
@@ -265,25 +262,27 @@ impl Node {
         }
     }
 
-    /// Proposes the blocks that are due, and returns when the next one may be.
+    /// Proposes the blocks that are due, and returns when the next one may be. Batching is
+    /// self-clocked: a round starts when the previous one is committed. Overlapping rounds save no
+    /// latency when syncs are scarce; see `journal/spare-followers.md`.
     fn propose_blocks(&mut self, now: Now, ports: &impl Ports) -> Option<u64> {
-        loop {
-            let status = self.consensus.get_status();
-            let (_, batcher) = self.leader_state.as_mut()?;
-            batcher.advance(now, self.context.history.get_height());
-            if status.last_index >= self.dispatched_height + MAX_UNCOMMITTED_BLOCKS {
-                return None;
-            }
-            let due_time_us = batcher.get_due_time_us();
-            if due_time_us > now.monotonic_us {
-                return Some(due_time_us);
-            }
-            let height = status.last_index + 1;
-            let (block, answers) = batcher.build_block(height, now);
+        let last_index = self.consensus.get_status().last_index;
+        let (_, batcher) = self.leader_state.as_mut()?;
+        batcher.advance(now, self.context.history.get_height());
+        if last_index > self.dispatched_height {
+            return None;
+        }
+        let due_time_us = batcher.get_due_time_us();
+        if due_time_us > now.monotonic_us {
+            return Some(due_time_us);
+        }
+        let (blocks, answers) = batcher.build_round(last_index + 1, now);
+        for (height, block) in (last_index + 1..).zip(blocks) {
             let index = self.consensus.propose(block.encode().into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
-            answers.into_iter().for_each(|answer| self.send_answer(answer, ports));
         }
+        answers.into_iter().for_each(|answer| self.send_answer(answer, ports));
+        None
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
@@ -316,10 +315,23 @@ impl Node {
         {
             self.unexecuted_bytes -= byte_count;
         }
-        let entries = match MAX_UNEXECUTED_BYTES.saturating_sub(self.unexecuted_bytes) {
+        let mut entries = match MAX_UNEXECUTED_BYTES.saturating_sub(self.unexecuted_bytes) {
             0 => Vec::new(),
             window => self.consensus.take_committed(window.min(MAX_UNEXECUTED_BYTES / 4))?,
         };
+        // A client is answered right after its own block, ahead of the heavy block of its round.
+        if let Some(first) = entries.first()
+            && let Some(height) = self.tickets.get_first_placed_height()
+            && (first.index..first.index + entries.len() as u64 - 1).contains(&height)
+        {
+            let later = entries.split_off((height + 1 - first.index) as usize);
+            self.dispatch(std::mem::replace(&mut entries, later), status, ports);
+        }
+        self.dispatch(entries, status, ports);
+        Ok(())
+    }
+
+    fn dispatch(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
         if let Some(last) = entries.last() {
             self.dispatched_height = last.index;
             let byte_count = entries.iter().map(|entry| entry.payload.len() as u64 + 64).sum();
@@ -334,7 +346,6 @@ impl Node {
                 && (status.is_leader || self.dispatched_height < status.commit_index);
             ports.send(ExecutorInput::Execute { entries, queries, needs_reply });
         }
-        Ok(())
     }
 }
 

@@ -80,6 +80,11 @@ impl Tickets {
         }
     }
 
+    /// Returns the lowest height that a ticket waits for.
+    pub fn get_first_placed_height(&self) -> Option<u64> {
+        self.placed.first().map(|&(height, _)| height)
+    }
+
     /// Removes the tickets that are placed up to `height`, as queries that answer them.
     pub fn take_committed(&mut self, height: u64) -> impl Iterator<Item = Query> {
         self.placed.extract_if(..=(height, u64::MAX), |_| true).map(|(_, number)| -> Query {
