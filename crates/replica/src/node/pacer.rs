@@ -1,23 +1,28 @@
 //! Replay pacing. A log cannot reorder, so deliveries are throttled before they are proposed.
 //!
-//! The pacer learns the latency of local requests while no replay is waiting. During a replay it
-//! raises the rate while the latency stays near that baseline, and lowers it otherwise. The floor
-//! is far above the live arrival rate, so a backlog always shrinks.
+//! The pacer learns the p99 latency of local requests while the leader has no bulk work. During a
+//! replay it steers the rate so that one local request in ten is slower than that. The replay's own
+//! p99 is then about 1.5 times the normal one. Counting a tenth needs far fewer samples than
+//! measuring a p99, and a single stall does not dominate it. The floor is far above the live arrival
+//! rate, so a backlog always shrinks. See `journal/replay-pacing.md`.
+
+use std::collections::VecDeque;
 
 /// Rates are in holds and outcomes per second. The floor drains a four-hour backlog within a minute.
 const MIN_RATE: f64 = 260_000.0;
-const INITIAL_RATE: f64 = 300_000.0;
+const INITIAL_RATE: f64 = 500_000.0;
 const MAX_RATE: f64 = 2_000_000.0;
-/// The most that the token bucket holds. A block takes this much, plus at most one parcel.
-const MAX_SLICE_WEIGHT: f64 = 768.0;
-/// When blocks are too rare to carry the floor rate in such slices, the bucket fills up to this.
+/// The token bucket holds this much time at the current rate, which is about one round. A round
+/// takes its content, plus at most one parcel.
+const SLICE_SECONDS: f64 = 0.0025;
+/// When rounds are too rare to carry the floor rate in such slices, the bucket fills up to this.
 const MAX_FLOOR_SLICE_WEIGHT: f64 = 4096.0;
-/// The mean latency of a period may be this multiple of the baseline, plus the margin.
-const TARGET_RATIO: f64 = 1.4;
-const TARGET_MARGIN_US: f64 = 200.0;
+/// The share of local requests that may exceed the normal p99 during a replay.
+const TARGET_SLOW_SHARE: f64 = 0.1;
+/// The relative change of the rate after a period without a slow request, and its lower limit.
+const MAX_INCREASE: f64 = 0.05;
+const MAX_DECREASE: f64 = 0.1;
 const PERIOD_US: u64 = 50_000;
-/// The weight of one period in the baseline's moving average.
-const BASELINE_GAIN: f64 = 0.02;
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -25,33 +30,37 @@ pub(super) struct Pacer {
     /// Negative after a delivery that was larger than the balance.
     tokens: f64,
     refilled_at_us: u64,
-    baseline_us: Option<f64>,
+    normal: NormalLatency,
     period: Period,
 }
 
 #[derive(Debug, Default)]
 struct Period {
     start_us: u64,
-    latency_sum_us: u64,
-    latency_count: u64,
+    latencies_us: Vec<u64>,
     has_backlog: bool,
+    has_bulk_work: bool,
 }
 
 impl Pacer {
     pub fn new(now_us: u64) -> Self {
         Self {
             rate: INITIAL_RATE,
-            tokens: MAX_SLICE_WEIGHT,
+            tokens: 0.0,
             refilled_at_us: now_us,
-            baseline_us: None,
+            normal: NormalLatency::default(),
             period: Period { start_us: now_us, ..Period::default() },
         }
     }
 
     /// Records the time from a local request's arrival at the leader to its execution.
     pub fn record_latency(&mut self, latency_us: u64) {
-        self.period.latency_sum_us += latency_us;
-        self.period.latency_count += 1;
+        self.period.latencies_us.push(latency_us);
+    }
+
+    /// Records that large submissions make the present latencies higher than normal.
+    pub fn record_bulk_work(&mut self) {
+        self.period.has_bulk_work = true;
     }
 
     /// Advances the clock. `has_backlog` says whether deliveries are waiting for the pacer.
@@ -59,14 +68,18 @@ impl Pacer {
         let elapsed_seconds = (now_us - self.refilled_at_us) as f64 / 1e6;
         let refill =
             |rate: f64, capacity: f64| (self.tokens + rate * elapsed_seconds).min(capacity);
-        self.tokens =
-            refill(self.rate, MAX_SLICE_WEIGHT).max(refill(MIN_RATE, MAX_FLOOR_SLICE_WEIGHT));
+        self.tokens = refill(self.rate, self.rate * SLICE_SECONDS)
+            .max(refill(MIN_RATE, MAX_FLOOR_SLICE_WEIGHT));
         self.refilled_at_us = now_us;
         self.period.has_backlog |= has_backlog;
         if now_us >= self.period.start_us + PERIOD_US {
             let next = Period { start_us: now_us, ..Period::default() };
             let period = std::mem::replace(&mut self.period, next);
-            self.adjust_rate(&period);
+            if period.has_backlog {
+                self.adjust_rate(&period.latencies_us);
+            } else if !period.has_bulk_work {
+                self.normal.extend(period.latencies_us);
+            }
         }
     }
 
@@ -84,32 +97,66 @@ impl Pacer {
         is_allowed
     }
 
-    fn adjust_rate(&mut self, period: &Period) {
-        let mean_us = (period.latency_count > 0)
-            .then(|| period.latency_sum_us as f64 / period.latency_count as f64);
-        if period.has_backlog {
-            let is_slow = mean_us.zip(self.baseline_us).is_some_and(|(mean_us, baseline_us)| {
-                mean_us > baseline_us * TARGET_RATIO + TARGET_MARGIN_US
-            });
-            self.rate = (self.rate * if is_slow { 0.85 } else { 1.08 }).clamp(MIN_RATE, MAX_RATE);
-        } else if let Some(mean_us) = mean_us {
-            let baseline_us = self.baseline_us.get_or_insert(mean_us);
-            *baseline_us += BASELINE_GAIN * (mean_us.min(*baseline_us * 2.0) - *baseline_us);
+    fn adjust_rate(&mut self, latencies_us: &[u64]) {
+        let slow_count = latencies_us.iter().filter(|&&us| us > self.normal.p99_us).count();
+        let slow_share = slow_count as f64 / latencies_us.len().max(1) as f64;
+        let change = (MAX_INCREASE * (1.0 - slow_share / TARGET_SLOW_SHARE)).max(-MAX_DECREASE);
+        self.rate = (self.rate * (1.0 + change)).clamp(MIN_RATE, MAX_RATE);
+    }
+}
+
+/// The median of the p99 latencies of recent windows.
+#[derive(Debug)]
+struct NormalLatency {
+    p99_us: u64,
+    window: Vec<u64>,
+    window_p99s_us: VecDeque<u64>,
+}
+
+impl Default for NormalLatency {
+    fn default() -> Self {
+        Self { p99_us: Self::INITIAL_P99_US, window: Vec::new(), window_p99s_us: VecDeque::new() }
+    }
+}
+
+impl NormalLatency {
+    /// Applies to a leader that is elected during a replay, or has had few requests.
+    const INITIAL_P99_US: u64 = 5_000;
+    const WINDOW_SIZE: usize = 2_000;
+    const WINDOW_COUNT: usize = 63;
+
+    fn extend(&mut self, latencies_us: Vec<u64>) {
+        self.window.extend(latencies_us);
+        if self.window.len() >= Self::WINDOW_SIZE {
+            self.window_p99s_us.push_back(select_percentile(&mut self.window, 99));
+            self.window.clear();
+            if self.window_p99s_us.len() > Self::WINDOW_COUNT {
+                self.window_p99s_us.pop_front();
+            }
+            self.p99_us = select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 50);
         }
     }
+}
+
+fn select_percentile(values: &mut [u64], percent: usize) -> u64 {
+    *values.select_nth_unstable(values.len() * percent / 100).1
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Runs a second of baseline, then a replay during which local latency follows the rate.
-    /// Returns the weight delivered in the replay's last second.
-    fn run_replay(get_latency_us: impl Fn(f64) -> u64) -> f64 {
+    /// Runs a second of normal latencies from 1 to 2 ms, then a replay that adds
+    /// `get_delay_us(rate)` to them. Returns the weight delivered in the replay's last second.
+    fn run_replay(has_bulk_work: bool, get_delay_us: impl Fn(f64) -> u64) -> f64 {
         let (mut pacer, mut delivered) = (Pacer::new(0), 0.0);
         for now_us in (0..6_000_000).step_by(200) {
             let has_backlog = now_us >= 1_000_000;
-            pacer.record_latency(if has_backlog { get_latency_us(pacer.rate) } else { 1000 });
+            let delay_us = if has_backlog { get_delay_us(pacer.rate) } else { 0 };
+            pacer.record_latency(1000 + now_us / 200 * 37 % 1000 + delay_us);
+            if has_bulk_work {
+                pacer.record_bulk_work();
+            }
             pacer.advance(now_us, has_backlog);
             while has_backlog && pacer.try_spend(256) {
                 delivered += if now_us >= 5_000_000 { 256.0 } else { 0.0 };
@@ -119,15 +166,24 @@ mod tests {
     }
 
     #[test]
-    fn rate_converges_where_latency_meets_its_target() {
-        let delivered = run_replay(|rate| 1000 + (rate / 1000.0) as u64);
-        assert!((480_000.0..690_000.0).contains(&delivered), "{delivered}");
+    fn rate_converges_where_a_tenth_of_requests_exceed_the_normal_p99() {
+        // A delay of 90 us moves the p90 to the normal p99.
+        let delivered = run_replay(false, |rate| (rate / 10_000.0) as u64);
+        assert!((800_000.0..1_000_000.0).contains(&delivered), "{delivered}");
     }
 
     #[test]
-    fn floor_holds_at_a_hundred_blocks_per_second() {
+    fn latencies_under_bulk_work_are_not_learned_as_normal() {
+        // The limit stays `INITIAL_P99_US`, which a delay of 3,100 us moves the p90 to.
+        let delivered = run_replay(true, |rate| 3000 + (rate / 10_000.0) as u64);
+        assert!((900_000.0..1_100_000.0).contains(&delivered), "{delivered}");
+    }
+
+    #[test]
+    fn floor_holds_at_a_hundred_rounds_per_second() {
         let (mut pacer, mut delivered) = (Pacer::new(0), 0.0);
         for now_us in (0..=1_000_000).step_by(10_000) {
+            pacer.record_latency(50_000);
             pacer.advance(now_us, true);
             while pacer.try_spend(256) {
                 delivered += 256.0;
@@ -138,7 +194,7 @@ mod tests {
 
     #[test]
     fn rate_stays_at_the_floor_when_latency_never_recovers() {
-        let delivered = run_replay(|_| 50_000);
+        let delivered = run_replay(false, |_| 50_000);
         assert!((delivered - MIN_RATE).abs() < 1000.0, "{delivered}");
     }
 }
