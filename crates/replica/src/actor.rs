@@ -22,6 +22,12 @@ pub trait Actor {
     /// Runs at the start, after each batch of inputs, and at the monotonic time in microseconds
     /// that the previous call returned.
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>>;
+
+    /// Returns whether an actor that usually does bulk work now delays local transfers. A driver
+    /// may then schedule it differently.
+    fn is_on_write_path(&self) -> bool {
+        false
+    }
 }
 
 /// What a driver provides.

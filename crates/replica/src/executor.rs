@@ -77,14 +77,15 @@ impl Executor {
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.weight_since_snapshot += block.get_weight() as u64;
         let history = &self.context.history;
-        let durable_height = self.context.consensus_status.lock().durable_index;
-        history.append(block, header_hash, &checkpoints, durable_height)?;
+        let status = *self.context.consensus_status.lock();
+        history.append(block, header_hash, &checkpoints, status.durable_index)?;
         if changes_view {
             let view = Arc::new(self.ledger.get_view());
             history.publish_view(view.clone());
             match seal {
                 Some(seal) => self.publish_seal(seal, view, entry.term, ports),
-                None => ports.send(GatewayInput::View(view)),
+                None if status.is_leader => ports.send(GatewayInput::View(view)),
+                None => {}
             }
         }
         Ok(())
@@ -178,5 +179,9 @@ impl Actor for Executor {
             (true, true) => None,
         };
         Ok(delay_us.map(|delay_us| ports.now().monotonic_us + delay_us))
+    }
+
+    fn is_on_write_path(&self) -> bool {
+        self.context.consensus_status.lock().is_leader
     }
 }

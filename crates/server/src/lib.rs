@@ -12,6 +12,7 @@ mod members;
 mod peers;
 mod ports;
 mod queue;
+mod scheduling;
 mod shutdown;
 mod threads;
 mod wan;

@@ -19,7 +19,7 @@ use zledger_wan::Wan;
 use crate::marker::MarkerFile;
 use crate::peers::PeerQueue;
 use crate::queue::{Budget, Charge, Queued};
-use crate::threads::lower_priority;
+use crate::scheduling::ThreadClass;
 
 pub(crate) struct Senders {
     node: mpsc::UnboundedSender<Queued<NodeInput>>,
@@ -146,7 +146,7 @@ impl Ports for ServerPorts {
             thread::scope(|scope| {
                 let builder = thread::Builder::new().name("export".to_owned());
                 let handle = builder.spawn_scoped(scope, || {
-                    lower_priority();
+                    ThreadClass::Background.enter();
                     work()
                 })?;
                 handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

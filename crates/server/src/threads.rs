@@ -13,12 +13,10 @@ use zledger_replica::{Actor, Health, Node, NodeInput, Recovery, Replica, Service
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
 use crate::queue::Queued;
+use crate::scheduling::ThreadClass::{self, Background, Bulk, Foreground};
 
 /// The most inputs that an actor handles between two polls.
 const MAX_INPUT_BATCH: usize = 1024;
-/// The threads that no local transfer waits for, and their nice value.
-const BACKGROUND_THREADS: [&str; 2] = ["mirror", "maintenance"];
-const BACKGROUND_NICE: i32 = 5;
 
 /// The error that ended a thread, and what to do about it.
 pub(crate) type Failure = (Recovery, anyhow::Error);
@@ -33,29 +31,25 @@ pub(crate) fn start_actors(
 ) -> io::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
     let (failures, failure_receiver) = mpsc::unbounded_channel();
     let spawner = Spawner { ports: ports.clone(), health: replica.health, failures };
-    spawner.spawn_actor("log", replica.log, receivers.log)?;
-    spawner.spawn_actor("preallocation", replica.preallocation, crossbeam_channel::never())?;
-    spawner.spawn_actor("executor", replica.executor, receivers.executor)?;
-    spawner.spawn_actor("gateway", replica.gateway, receivers.gateway)?;
-    spawner.spawn_actor("mirror", replica.mirror, receivers.mirror)?;
-    spawner.spawn_actor("calls", replica.calls, receivers.calls)?;
-    spawner.spawn_actor("maintenance", replica.maintenance, receivers.snapshots)?;
-    spawner.spawn_thread("node", move |ports| {
+    spawner.spawn_actor("log", Foreground, replica.log, receivers.log)?;
+    spawner.spawn_actor(
+        "preallocation",
+        Bulk,
+        replica.preallocation,
+        crossbeam_channel::never(),
+    )?;
+    spawner.spawn_actor("executor", Bulk, replica.executor, receivers.executor)?;
+    spawner.spawn_actor("gateway", Bulk, replica.gateway, receivers.gateway)?;
+    spawner.spawn_actor("mirror", Background, replica.mirror, receivers.mirror)?;
+    spawner.spawn_actor("calls", Bulk, replica.calls, receivers.calls)?;
+    spawner.spawn_actor("maintenance", Background, replica.maintenance, receivers.snapshots)?;
+    spawner.spawn_thread("node", Foreground, move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             peer_network.start(peer_listener, ports)?;
             run_node(replica.node, receivers.node, ports).await
         })
     })?;
     Ok((replica.service, failure_receiver))
-}
-
-/// Makes the calling thread yield to those on a local transfer's path when cores are scarce.
-pub(crate) fn lower_priority() {
-    // Only Linux gives each thread its own nice value.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICE) {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
-    }
 }
 
 /// Reports the failure of any thread, because a replica without one of its actors is unusable.
@@ -70,13 +64,12 @@ impl Spawner {
     fn spawn_thread(
         &self,
         name: &'static str,
+        class: ThreadClass,
         run: impl FnOnce(&ServerPorts) -> io::Result<Infallible> + Send + 'static,
     ) -> io::Result<()> {
         let Self { ports, health, failures } = self.clone();
         let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-            if BACKGROUND_THREADS.contains(&name) {
-                lower_priority();
-            }
+            class.enter();
             let Err(error) = run(&ports);
             let recovery = health.record_failure(&error);
             _ = failures.send((
@@ -90,11 +83,17 @@ impl Spawner {
     fn spawn_actor<A: Actor<Input: Send> + Send + 'static>(
         &self,
         name: &'static str,
+        class: ThreadClass,
         mut actor: A,
         inputs: Receiver<Queued<A::Input>>,
     ) -> io::Result<()> {
-        self.spawn_thread(name, move |ports| {
+        self.spawn_thread(name, class, move |ports| {
+            let mut is_promoted = false;
             loop {
+                if actor.is_on_write_path() != is_promoted {
+                    is_promoted = !is_promoted;
+                    if is_promoted { Foreground } else { class }.enter();
+                }
                 let first = match actor.poll(ports)? {
                     Some(wake_time_us) => inputs.recv_deadline(ports.to_instant(wake_time_us)).ok(),
                     None => inputs.recv().ok(),

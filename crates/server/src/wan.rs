@@ -11,14 +11,14 @@ use zledger_types::{Genesis, Lane, RegionId, Signer};
 use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
 use crate::queue::Queued;
-use crate::threads::lower_priority;
+use crate::scheduling::ThreadClass;
 
 /// Returns a runtime with a thread for each link, up to `worker_threads`.
 pub(crate) fn create_runtime(config: &ServerConfig) -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.remote_regions.len().clamp(1, config.get_worker_threads()))
         .thread_name("wan")
-        .on_thread_start(lower_priority)
+        .on_thread_start(|| ThreadClass::Background.enter())
         .enable_all()
         .build()
 }

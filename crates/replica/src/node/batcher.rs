@@ -169,7 +169,11 @@ impl Batcher {
         self.unexecuted.push_back(Unexecuted { height, has_slice: false, arrival_times_us });
         if has_slice {
             let arrival_times_us = Vec::new();
-            self.unexecuted.push_back(Unexecuted { height: last_height, has_slice, arrival_times_us });
+            self.unexecuted.push_back(Unexecuted {
+                height: last_height,
+                has_slice,
+                arrival_times_us,
+            });
         }
         if !large.is_empty() {
             self.pacer.record_bulk_work();
@@ -227,7 +231,8 @@ impl Batcher {
     fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
         let queued_weight = self.deliveries.weight;
         if self.controls.items.is_empty() && self.can_propose_slice() {
-            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight)) {
+            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+            {
                 commands.push(command);
             }
         }

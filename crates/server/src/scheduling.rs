@@ -1,0 +1,68 @@
+//! Keeps bulk work off the cores that a local transfer needs.
+//!
+//! Linux often wakes a thread on the core of its waker, or behind a running thread, even while other
+//! cores are idle. A replay's threads run for a millisecond at a time, so each such wake-up delays a
+//! commit. Bulk threads therefore use only the upper half of the process's cores. All replicas on a
+//! host choose the same half. See `journal/thread-placement.md`.
+
+use std::sync::LazyLock;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// With fewer cores, half of them could not carry the bulk work.
+const MIN_CORE_COUNT: usize = 8;
+const BACKGROUND_NICE: i32 = 5;
+
+/// What a thread's delay costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ThreadClass {
+    /// A local transfer waits for it.
+    Foreground,
+    /// A replay or a cross-region transfer waits for it.
+    Bulk,
+    /// It also yields to bulk threads. A thread cannot leave this class.
+    Background,
+}
+
+/// The cores that the main thread may use, which an operator may have restricted.
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let allowed = sched_getaffinity(Some(rustix::process::getpid())).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+});
+
+impl ThreadClass {
+    /// Moves the calling thread into this class. A failure only costs latency.
+    pub fn enter(self) {
+        if let Err(error) = self.try_enter() {
+            tracing::warn!(class = ?self, %error, "cannot set the scheduling of a thread");
+        }
+    }
+
+    fn try_enter(self) -> rustix::io::Result<()> {
+        if self == Self::Background {
+            rustix::process::nice(BACKGROUND_NICE)?;
+        }
+        let Some(cores) = self.select_cores(&CORES) else { return Ok(()) };
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|&core| set.set(core));
+        sched_setaffinity(None, &set)
+    }
+
+    fn select_cores(self, cores: &[usize]) -> Option<&[usize]> {
+        let first = if self == Self::Foreground { 0 } else { cores.len() / 2 };
+        (cores.len() >= MIN_CORE_COUNT).then(|| &cores[first..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_threads_get_the_upper_half_of_enough_cores() {
+        let cores: Vec<usize> = (4..13).collect();
+        assert_eq!(ThreadClass::Foreground.select_cores(&cores), Some(&cores[..]));
+        assert_eq!(ThreadClass::Bulk.select_cores(&cores), Some(&[8, 9, 10, 11, 12][..]));
+        assert_eq!(ThreadClass::Background.select_cores(&cores[..7]), None);
+    }
+}
