@@ -80,8 +80,17 @@ impl BankCounters {
 
     /// Iterates over the banks that have open holds, with the number of those.
     pub fn list_open_counts(&self) -> impl Iterator<Item = (BankId, u64)> {
-        let counts = self.0.iter().map(|rows| rows.iter().map(CounterRow::count_open_holds).sum());
+        let counts =
+            self.0.iter().map(|rows| rows.iter().flat_map(CounterRow::count_open_holds).sum());
         (0..).map(BankId).zip(counts).filter(|&(_, count)| count > 0)
+    }
+
+    /// Returns whether the rows, which may come from a damaged snapshot, have `open_count` open
+    /// holds in all.
+    pub fn has_open_count(&self, open_count: u64) -> bool {
+        let mut counts = self.0.iter().flatten().map(CounterRow::count_open_holds);
+        self.0.len() <= usize::from(BankId::MAX.0) + 1
+            && counts.try_fold(open_count, |rest, count| rest.checked_sub(count?)) == Some(0)
     }
 
     #[inline]
@@ -112,9 +121,10 @@ impl CounterRow {
         self.spans.get(index).copied()
     }
 
-    fn count_open_holds(&self) -> u64 {
-        let refund_count: u64 = self.refunds.iter().map(|(_, tally)| tally.count).sum();
-        self.sent.count - self.released.count - refund_count
+    /// Returns `None` if more holds have ended than were sent.
+    fn count_open_holds(&self) -> Option<u64> {
+        let mut ended = self.refunds.iter().map(|(_, tally)| tally).chain([&self.released]);
+        ended.try_fold(self.sent.count, |rest, tally| rest.checked_sub(tally.count))
     }
 
     fn append_span(&mut self, span: Span) {
@@ -141,5 +151,33 @@ fn find_or_push<T>(
     match items.iter().position(is_match) {
         Some(index) => &mut items[index],
         None => items.push_mut(create_item()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::{AccountId, Amount, RegionId, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn more_resolutions_than_holds_match_no_open_count() {
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([0; 16]),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: None,
+            deadline_ms: None,
+        };
+        let mut counters = BankCounters::default();
+        counters.record_hold(&transfer, 0, 0, 0);
+        assert!(counters.has_open_count(1) && !counters.has_open_count(0));
+        counters.record_resolution(&transfer, None);
+        assert!(counters.has_open_count(0));
+        counters.record_resolution(&transfer, Some(Reason::AccountClosed));
+        assert!(!counters.has_open_count(0) && !counters.has_open_count(u64::MAX));
     }
 }

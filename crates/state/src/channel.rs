@@ -54,6 +54,12 @@ impl Channel {
         }
     }
 
+    /// Returns whether the banks' counters agree with the channel's.
+    pub fn has_consistent_counters(&self) -> bool {
+        let open_count = self.view.sent_count.checked_sub(self.view.resolved_count);
+        open_count.is_some_and(|count| self.banks.has_open_count(count))
+    }
+
     pub fn resolving_index(&self) -> u64 {
         self.resolving_index
     }

@@ -14,6 +14,7 @@ use zledger_types::{AccountId, Currency, Genesis, Totals};
 use crate::Ledger;
 use crate::accounts::{Accounts, Row};
 use crate::books::Books;
+use crate::channel::Channel;
 use crate::ledger::Chain;
 use crate::relations::Relations;
 
@@ -136,6 +137,10 @@ impl Ledger {
         }
         if !sums.matches(&totals) {
             let message = "the snapshot's balances differ from its totals";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        if !relations.channels.iter().all(Channel::has_consistent_counters) {
+            let message = "the snapshot's counters by bank differ from those of their channel";
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(Self { genesis, chain, books: Books { accounts, totals }, relations })
