@@ -25,6 +25,9 @@ pub struct Status {
     pub term: u64,
     /// The height of the last applied block.
     pub height: u64,
+    /// The indexes of the region's voters and learners.
+    #[serde(default)]
+    pub members: Vec<u8>,
     /// The number of ready replicas that the region needs to accept writes.
     #[serde(default)]
     pub quorum_size: u8,

@@ -86,12 +86,13 @@ function createRegion(name, summary, replicas) {
     "Checkpoint age": formatDuration(summary.checkpoint_age_ms),
     "Disk headroom": formatBytes(summary.min_headroom_bytes),
   });
-  const rows = replicas.map((replica, index) => [
+  const members = [...replicas.entries()].filter(([, replica]) => replica.is_member);
+  const rows = members.map(([index, replica]) => [
     String(index),
     ...createReplicaCells(replica, summary.height ?? 0),
   ]);
   const table = createTable(["Replica", "State"], ["Term", "Lag in blocks", "Free disk"], rows);
-  const causes = replicas.flatMap((replica, index) => {
+  const causes = members.flatMap(([index, replica]) => {
     const cause =
       "error" in replica
         ? replica.error

@@ -35,7 +35,9 @@ export interface RegionSummary {
   min_headroom_bytes: number | null;
 }
 
-export type Replica =
+export type Replica = { is_member: boolean } & ReplicaReply;
+
+type ReplicaReply =
   | { error: string }
   | {
       role: "leader" | "follower";

@@ -61,7 +61,7 @@ async fn query_replica(region: &str, url: &str, client: &Client) -> ReplicaRepor
         Error::Unavailable(cause) => cause.clone(),
         error => error.to_string(),
     });
-    ReplicaReport { url: url.into(), status: result.ok(), error }
+    ReplicaReport { url: url.into(), is_member: true, status: result.ok(), error }
 }
 
 #[derive(Clone, Copy)]

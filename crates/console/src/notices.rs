@@ -56,7 +56,11 @@ pub(crate) fn list_notices(overview: &Overview) -> Vec<Notice> {
 }
 
 fn check_quorum(name: &str, summary: &RegionSummary) -> Option<Notice> {
-    let count = format!("{} of {} replicas are ready", summary.ready_count, summary.replica_count);
+    let RegionSummary { ready_count, replica_count, unlisted_members, .. } = summary;
+    let mut count = format!("{ready_count} of {replica_count} replicas are ready");
+    if !unlisted_members.is_empty() {
+        count += &format!(", but the cluster file lacks the URLs of {unlisted_members:?}");
+    }
     let (severity, alert, text) = match summary.quorum_margin {
         None => {
             (Severity::Critical, "ZledgerReplicaDown", format!("No replica of {name} answers."))
@@ -65,7 +69,7 @@ fn check_quorum(name: &str, summary: &RegionSummary) -> Option<Notice> {
             let text = format!("{name} has no quorum and refuses writes: {count}.");
             (Severity::Critical, "ZledgerQuorumLost", text)
         }
-        _ if summary.ready_count == summary.replica_count => return None,
+        _ if ready_count == replica_count => return None,
         Some(0) => {
             let text = format!("One more failure stops the writes of {name}: {count}.");
             (Severity::Critical, "ZledgerQuorumMarginZero", text)
@@ -168,6 +172,7 @@ mod tests {
                 "region": region, "replica": replica, "leader": 0, "term": 1, "height": 9,
                 "role": if replica == 0 { "leader" } else { "follower" },
                 "quorum_size": 2, "head_age_ms": 20, "ready": true, "has_background_work": false,
+                "members": [0, 1, 2],
                 "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [],
                 "certificate_expiries": {"replica": "1971-01-01T00:00:00Z"},
                 "storage": zledger_client::api::Storage::default(),
@@ -185,7 +190,8 @@ mod tests {
         }
         let regions = ["sg", "va"].map(|name| {
             let statuses: Vec<_> = serde_json::from_value(document[name].take()).unwrap();
-            let report = |status| ReplicaReport { url: String::new(), status, error: None };
+            let report =
+                |status| ReplicaReport { url: String::new(), is_member: true, status, error: None };
             (name.to_owned(), statuses.into_iter().map(report).collect())
         });
         let overview = Overview::new(Timestamp::UNIX_EPOCH, regions.into(), |_, _, _| None);
@@ -201,6 +207,14 @@ mod tests {
     }
 
     #[test]
+    fn a_removed_replica_is_not_a_failure() {
+        assert_eq!(
+            list_texts(&[("/sg/2", Value::Null), ("/sg/0/members", json!([0, 1]))]),
+            [""; 0]
+        );
+    }
+
+    #[test]
     fn each_condition_gives_one_notice() {
         let autonomous = |pointer| (pointer, json!("autonomous"));
         let both_ends = [autonomous("/sg/0/links/va/mode"), autonomous("/va/0/links/sg/mode")];
@@ -211,6 +225,7 @@ mod tests {
         let expiry = json!("1970-01-20T00:00:00Z");
         let pause = json!({"transfers_per_second": 0, "expires_at": expiry});
         for (edits, expected) in [
+            (vec![("/sg/0/members", json!([0, 1, 3]))], "lacks the URLs of [3]"),
             (vec![("/sg/0/links/va/drain_limit", pause)], "from va to sg is paused until"),
             (vec![("/sg/2", Value::Null)], "One more failure stops the writes of sg: 2 of 3"),
             (vec![("/sg/2", Value::Null), ("/sg/1/ready", json!(false))], "sg has no quorum"),

@@ -28,6 +28,8 @@ pub struct Overview {
 pub struct ReplicaReport {
     /// The replica's URL.
     pub url: String,
+    /// False if the region has removed the replica, or has not yet added it.
+    pub is_member: bool,
     /// Its status.
     #[serde(flatten)]
     pub status: Option<Status>,
@@ -41,10 +43,12 @@ pub struct ReplicaReport {
 pub struct RegionSummary {
     /// The leader's index.
     pub leader: Option<u8>,
-    /// The replicas that answered and are ready.
+    /// The members that answered and are ready.
     pub ready_count: usize,
-    /// The replicas that were polled.
+    /// All members.
     pub replica_count: usize,
+    /// The members that the cluster file lacks, and that therefore were not polled.
+    pub unlisted_members: Vec<u8>,
     /// How many more replicas may fail before writes stop. It is negative without a quorum.
     pub quorum_margin: Option<i64>,
     /// The highest applied block.
@@ -100,9 +104,10 @@ impl Overview {
     /// `measure_drain` gets the source, the destination and the counters of each link.
     pub(crate) fn new(
         time: Timestamp,
-        regions: BTreeMap<String, Vec<ReplicaReport>>,
+        mut regions: BTreeMap<String, Vec<ReplicaReport>>,
         mut measure_drain: impl FnMut(&str, &str, &Link) -> Option<Drain>,
     ) -> Self {
+        regions.values_mut().for_each(|replicas| mark_members(replicas));
         let summarize = |(name, replicas): (&String, &Vec<_>)| (name.clone(), summarize(replicas));
         let summaries = regions.iter().map(summarize).collect();
         let mut links = Vec::new();
@@ -133,16 +138,29 @@ fn select_newest_status(replicas: &[ReplicaReport]) -> Option<&Status> {
     statuses.max_by_key(|status| (status.role == ReplicaRole::Leader, status.term, status.height))
 }
 
+/// A removed replica keeps its position in the cluster file, and must not count as failed.
+fn mark_members(replicas: &mut [ReplicaReport]) {
+    let Some(members) = select_newest_status(replicas).map(|it| it.members.clone()) else { return };
+    for (replica, index) in replicas.iter_mut().zip(0..=u8::MAX) {
+        replica.is_member = members.contains(&index);
+    }
+}
+
 fn summarize(replicas: &[ReplicaReport]) -> RegionSummary {
-    let statuses = || replicas.iter().filter_map(|replica| replica.status.as_ref());
+    let listed = || replicas.iter().filter(|replica| replica.is_member);
+    let statuses = || listed().filter_map(|replica| replica.status.as_ref());
     let newest = select_newest_status(replicas);
+    let members = newest.iter().flat_map(|status| status.members.iter().copied());
+    let unlisted_members: Vec<_> =
+        members.filter(|&it| usize::from(it) >= replicas.len()).collect();
     let ready_count = statuses().filter(|status| status.ready).count();
     let height = statuses().map(|status| status.height).max();
     let min_height = statuses().map(|status| status.height).min();
     RegionSummary {
         leader: newest.and_then(|status| status.leader),
         ready_count,
-        replica_count: replicas.len(),
+        replica_count: listed().count() + unlisted_members.len(),
+        unlisted_members,
         quorum_margin: newest.map(|status| ready_count as i64 - i64::from(status.quorum_size)),
         height,
         max_lag_blocks: height.zip(min_height).map(|(max, min)| max - min),

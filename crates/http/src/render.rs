@@ -172,6 +172,7 @@ impl Renderer {
             leader_url,
             term: status.term,
             height: status.height,
+            members: status.members,
             quorum_size: status.quorum_size,
             head_age_ms: status.head_age_ms,
             ready: status.waiting_for.is_none(),

@@ -114,6 +114,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// The height of the last executed block.
     pub height: u64,
+    /// The indexes of the region's voters and learners.
+    pub members: Vec<u8>,
     /// The number of replicas that the region needs to commit.
     pub quorum_size: u8,
     /// The age of the last executed seal.

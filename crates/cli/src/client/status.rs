@@ -22,7 +22,7 @@ const DRAIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Arguments {
-    /// List every replica, and not only those that are unreachable or not ready
+    /// List every replica, and not only members that are unreachable or not ready
     #[arg(long)]
     replicas: bool,
     #[command(flatten)]
@@ -73,7 +73,8 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
     let mut rows = Vec::new();
     for (region, replicas) in &overview.regions {
         for (index, replica) in replicas.iter().enumerate() {
-            if lists_all_replicas || !replica.status.as_ref().is_some_and(|status| status.ready) {
+            let is_ready = replica.status.as_ref().is_some_and(|status| status.ready);
+            if lists_all_replicas || (replica.is_member && !is_ready) {
                 rows.push(format_replica(region, index, replica));
             }
         }
@@ -129,6 +130,7 @@ fn format_link(
 fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [String; 7] {
     let status = replica.status.as_ref();
     let state = match status.map(|status| &status.waiting_for) {
+        _ if !replica.is_member => "not a member".into(),
         Some(None) => "ready".into(),
         Some(Some(cause)) => format!("waiting for {cause}"),
         None => format_optional(replica.error.as_ref()),

@@ -83,6 +83,7 @@ impl Backend for ChainBackend {
             term: 1,
             height: served.chain.blocks.len() as u64,
             waiting_for: None,
+            members: vec![0, 1, 2],
             quorum_size: 2,
             head_age_ms: Some(40),
             checkpoint_age_ms: Some(1500),

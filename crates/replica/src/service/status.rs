@@ -56,6 +56,7 @@ impl<P: Ports> Service<P> {
             leader: consensus.leader.filter(|_| !context.health.has_failed()),
             term: consensus.term,
             height: context.history.get_height(),
+            members: view.membership.get_current().members.keys().copied().collect(),
             quorum_size: view.membership.get_current().get_majority() as u8,
             head_age_ms: head.as_ref().map(|head| get_age_ms(head.time_ms)),
             checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())

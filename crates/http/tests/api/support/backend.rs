@@ -129,6 +129,7 @@ impl Backend for MemoryBackend {
             term: 1,
             height: state.log.len() as u64,
             waiting_for: state.leader.is_none().then(|| "a leader".into()),
+            members: vec![0, 1, 2],
             quorum_size: 2,
             head_age_ms: Some(40),
             checkpoint_age_ms: Some(1500),
