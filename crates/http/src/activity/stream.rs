@@ -1,7 +1,7 @@
 //! Streamed replies.
 //!
 //! A stream is a sequence of pages. One task reads a page while the reply's body encodes the
-//! previous one, and both wait for the client. A slow reader therefore holds two pages, and no
+//! previous one, and both wait for the client. A slow reader therefore holds a few pages, and no
 //! thread, lock or state of the replica.
 
 use std::sync::Arc;

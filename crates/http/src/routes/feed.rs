@@ -1,10 +1,14 @@
 //! A bank's event feed.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use axum::{Extension, extract::State, response::Response};
+use futures_util::future::OptionFuture;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
 use zledger_types::{AccountEntry, BankId, FeedPage, Principal};
@@ -14,8 +18,8 @@ use crate::{
     Backend,
     access::{Operation, check_role, format_principal},
     activity::{
-        FeedCursors, NDJSON_CONTENT_TYPE, PageSource, append_json_line, stream_pages,
-        validate_limit,
+        FeedCursors, NDJSON_CONTENT_TYPE, PageSource, STREAM_PAGE_ITEMS, append_json_line,
+        stream_pages, validate_limit,
     },
     decode::Query,
     error::{Error, Result},
@@ -26,6 +30,9 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A following stream ends after this time, which bounds the life of an abandoned one.
 const FOLLOW_DURATION: Duration = Duration::from_secs(60);
+/// The pages that a stream reads in parallel while it is behind. Most of a block's events belong to
+/// other banks, so reading a page takes longer than encoding it.
+const PARALLEL_PAGE_COUNT: usize = 3;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -73,18 +80,24 @@ pub(crate) async fn get_events<B: Backend>(
     let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
     let mut sequence = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
     let limit = validate_limit(query.limit, is_paged)?;
-    let end_time = Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO };
-    let mut reader =
-        FeedReader { service: service.clone(), bank, sequence, limit, has_more: true, end_time };
     if is_paged {
-        let entries = reader.read_entries().await?;
-        let (next_cursor, has_more) = (cursors.encode(reader.sequence), reader.has_more);
+        let FeedPage { entries, has_more } =
+            read_page(service.clone(), bank, sequence, limit).await?;
         return (service.render_reply(entries.len(), move |renderer| {
+            let next_cursor = cursors.encode(sequence + entries.len() as u64);
             let events = renderer.render_events(entries, sequence, &cursors).collect();
             Ok(api::FeedPage { events, next_cursor, has_more })
         }))
         .await;
     }
+    let reader = FeedReader {
+        service: service.clone(),
+        bank,
+        sequence,
+        has_more: true,
+        end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
+        started_reads: VecDeque::new(),
+    };
     let renderer = service.renderer.clone();
     let encode_page = move |entries, output: &mut Vec<u8>| {
         for event in renderer.render_events(entries, sequence, &cursors) {
@@ -95,23 +108,49 @@ pub(crate) async fn get_events<B: Backend>(
     stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await
 }
 
+async fn read_page<B: Backend>(
+    service: Arc<Service<B>>,
+    bank: BankId,
+    after_sequence: u64,
+    limit: usize,
+) -> Result<FeedPage> {
+    Ok(service.page_queue.run_read(service.backend.read_feed(bank, after_sequence, limit)).await?)
+}
+
 struct FeedReader<B> {
     service: Arc<Service<B>>,
     bank: BankId,
     /// The sequence number of the last event that was read.
     sequence: u64,
-    limit: usize,
     has_more: bool,
     /// Until then, a stream that has every event waits for more.
     end_time: Instant,
+    /// The reads of the pages after `sequence`, on the assumption that each of them is full.
+    started_reads: VecDeque<JoinHandle<Result<FeedPage>>>,
 }
 
 impl<B: Backend> FeedReader<B> {
     async fn read_entries(&mut self) -> Result<Vec<AccountEntry>> {
-        let read = self.service.backend.read_feed(self.bank, self.sequence, self.limit);
-        let FeedPage { entries, has_more } = self.service.page_queue.run_read(read).await?;
+        // A read can have started before the feed reached its cursor, so a failure is not final.
+        let FeedPage { entries, has_more } =
+            match OptionFuture::from(self.started_reads.pop_front()).await {
+                Some(Ok(Ok(page))) => page,
+                _ => self.read_page(0).await?,
+            };
         (self.sequence, self.has_more) = (self.sequence + entries.len() as u64, has_more);
+        if has_more && entries.len() == STREAM_PAGE_ITEMS {
+            for page_offset in self.started_reads.len()..PARALLEL_PAGE_COUNT {
+                self.started_reads.push_back(tokio::spawn(self.read_page(page_offset)));
+            }
+        } else {
+            self.started_reads.drain(..).for_each(|read| read.abort());
+        }
         Ok(entries)
+    }
+
+    fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {
+        let after_sequence = self.sequence + (page_offset * STREAM_PAGE_ITEMS) as u64;
+        read_page(self.service.clone(), self.bank, after_sequence, STREAM_PAGE_ITEMS)
     }
 }
 
