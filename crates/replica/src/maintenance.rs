@@ -80,9 +80,12 @@ impl Maintenance {
         Ok(if has_work { step_bytes } else { 0 })
     }
 
-    /// Returns the cost in bytes. The activity index yields to the replay of a backlog.
+    /// Returns the cost in bytes. The activity index yields to a replay, and to the id index, which
+    /// execution waits for.
     fn step_indexes(&mut self) -> io::Result<u64> {
-        let is_paused = self.is_draining() || self.context.health.is_low_on_space();
+        let Context { history, health, .. } = &*self.context;
+        let is_paused =
+            self.is_draining() || history.index.is_backlogged() || health.is_low_on_space();
         let cost =
             self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
         self.context.is_maintaining_index.store(cost > 0, Ordering::Relaxed);
