@@ -4,6 +4,7 @@
 //! Tests poll for conditions under a generous timeout and assert nothing about speed.
 
 mod account_status;
+mod activity;
 mod administration;
 mod amounts;
 mod auditing;
