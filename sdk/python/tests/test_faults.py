@@ -81,3 +81,22 @@ def test_write_that_reached_no_replica_is_unavailable(cluster: LocalCluster) -> 
         pytest.raises(UnavailableError, match="ConnectError"),
     ):
         pinned.send_transfer(build_transfer("sg:1:1", "sg:1:2", "1"))
+
+
+def test_receipts_are_verified_across_a_key_rotation(cluster: LocalCluster, tmp_path: Path) -> None:
+    payer, payee = cluster.open_account("fra", 3, "10"), cluster.open_account("fra", 3)
+    receipt_path = tmp_path / "receipts.jsonl"
+    bank = cluster.create_client("bank-3", receipt_path)
+    bank.send_transfer(build_transfer(payer, payee, "1"))
+    run_zledger("admin", "--cluster", cluster.directory, "rotate-key", "fra", "--timeout=60")
+    assert bank.send_transfer(build_transfer(payer, payee, "1")).status is Status.SETTLED
+
+    [sets_path] = tmp_path.glob("receipts.jsonl.member-sets-fra-*.json")
+    trust_options = [
+        "--trust-root",
+        cluster.directory / "trust-root.json",
+        "--member-sets",
+        sets_path,
+    ]
+    verdict = run_zledger("audit", "verify-receipt", receipt_path, *map(str, trust_options))
+    assert "verified results: 2;" in verdict

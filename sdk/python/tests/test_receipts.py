@@ -2,6 +2,7 @@
 
 import base64
 import json
+from contextlib import nullcontext
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,17 @@ def test_receipt_vector(name: str) -> None:
     else:
         with pytest.raises(InvalidReceiptError):
             verify_receipt(RECEIPTS[name]["receipt"], TRUST_ROOT)
+
+
+def test_member_set_vectors() -> None:
+    for vector in load_vectors("member-sets.json"):
+        if "head" in vector or "evidence" in vector:
+            continue
+        trust_root = TrustRoot.load(VECTOR_DIRECTORY / "trust-root.json")
+        with nullcontext() if vector["valid"] else pytest.raises(InvalidReceiptError):
+            trust_root.add_member_sets(vector["sets"])
+            if "receipt" in vector:
+                verify_receipt(vector["receipt"], trust_root)
 
 
 def test_range_proof_vectors() -> None:

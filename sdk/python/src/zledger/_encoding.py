@@ -1,7 +1,9 @@
 """The canonical encoding and the RFC 6962 trees of docs/formats.md."""
 
+import base64
 import hashlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from enum import IntEnum
 from typing import TypeVar
 
@@ -20,6 +22,8 @@ class Tag(IntEnum):
     BLOCK_HEADER = 5
     RECEIPT = 10
     SIGNED_DIGEST = 12
+    MEMBER_SET = 70
+    ENDORSED_MEMBER_SET = 71
 
     def encode_prefix(self) -> bytes:
         return bytes([self, VERSION])
@@ -86,6 +90,18 @@ class Reader:
     def check_end(self) -> None:
         if self._offset < len(self._data):
             raise InvalidReceiptError(f"bytes follow the last field, at offset {self._offset}")
+
+
+@contextmanager
+def decode_base64(encoded: str, tag: Tag) -> Iterator[Reader]:
+    """Provide a reader of a top-level value's fields, all of which the block must read."""
+    try:
+        reader = Reader(base64.b64decode(encoded, validate=True))
+        reader.check_prefix(tag)
+        yield reader
+        reader.check_end()
+    except (ValueError, OverflowError) as error:
+        raise InvalidReceiptError(f"malformed {tag.name.lower()}: {error}") from error
 
 
 def encode_integer(value: int) -> bytes:

@@ -16,13 +16,20 @@ from pydantic import ValidationError
 
 from ._transport import Call, Transport
 from .config import Config
-from .errors import InvalidReplyError, OutcomeUnknownError, RefusedError
+from .errors import (
+    InvalidReplyError,
+    OutcomeUnknownError,
+    RefusedError,
+    UnknownKeyError,
+    ZledgerError,
+)
 from .iso20022 import StatusReport, parse_status_report
 from .models import (
     Account,
     AccountAction,
     BatchReply,
     FailedItem,
+    MemberSets,
     OpenAccountRequest,
     Outcome,
     Reply,
@@ -162,9 +169,10 @@ class Client:
     def get_transfer(self, region: str, transfer_id: UUID, *, bank: int | None = None) -> Transfer:
         """Read a transfer that `bank`, by default the caller, sent from or to `region`."""
         call = Call(region, f"/v1/transfers/{transfer_id}", {"bank": bank})
+        deadline = time.monotonic() + self._timeout
         transfer = self._read_document(call, Transfer)
         fields = {name: getattr(transfer, name) for name in TransferRequest.model_fields}
-        events = ProvenEvents([transfer.receipt], self._trust_root)
+        events = self._verify_receipts([transfer.receipt], region, deadline)
         events.check_result(transfer, "transfer", fields | {"id": transfer_id})
         return transfer
 
@@ -234,10 +242,11 @@ class Client:
         return self._execute_write(call, operation, dict(request))
 
     def _execute_write(self, call: Call, operation: str, fields: Mapping[str, object]) -> Outcome:
+        deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
             outcome = _parse_document(body, Outcome)
-            events = ProvenEvents([outcome.receipt], self._trust_root)
+            events = self._verify_receipts([outcome.receipt], call.region, deadline)
             events.check_result(outcome, operation, fields)
             self._keep_reply(body)
         return outcome
@@ -253,18 +262,35 @@ class Client:
             )
         items = b'{"items":[%b]}' % b",".join(map(_encode_request, requests))
         call = Call(regions[0], path, {"receipts": "shared"}, items, is_write=True)
+        deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
             reply = _parse_document(body, BatchReply)
             if len(reply.results) != len(requests):
                 raise InvalidReplyError(f"{len(reply.results)} results for {len(requests)} items")
-            events = ProvenEvents(reply.receipts, self._trust_root)
+            events = self._verify_receipts(reply.receipts, call.region, deadline)
             for request, result in zip(requests, reply.results, strict=True):
                 if isinstance(result, Outcome):
                     events.check_result(result, operation, dict(request))
             if reply.receipts:
                 self._keep_reply(body)
         return reply.results
+
+    def _verify_receipts(
+        self, receipts: Sequence[str | None], region: str, deadline: float
+    ) -> ProvenEvents:
+        """Fetch the member sets of `region` if a signature is by an unknown key."""
+        try:
+            return ProvenEvents(receipts, self._trust_root)
+        except UnknownKeyError:
+            call = Call(region, "/v1/member-sets")
+            body = self._transport.execute_call(call, deadline - time.monotonic())
+        reply = _parse_document(body, MemberSets)
+        # Saved first, because other threads keep receipts as soon as the keys are known.
+        if self._receipt_file:
+            self._receipt_file.save_member_sets(region, reply.number, body)
+        self._trust_root.add_member_sets(reply.sets)
+        return ProvenEvents(receipts, self._trust_root)
 
     def _keep_reply(self, body: bytes) -> None:
         if self._receipt_file:
@@ -276,7 +302,7 @@ def _report_unknown_outcome() -> Iterator[None]:
     """Keep a failure after the reply from looking like a write without effect."""
     try:
         yield
-    except (InvalidReplyError, OSError) as error:
+    except (ZledgerError, OSError) as error:
         raise OutcomeUnknownError(f"cannot verify or keep the reply: {error}") from error
 
 

@@ -33,3 +33,7 @@ class InvalidReplyError(ZledgerError):
 
 class InvalidReceiptError(InvalidReplyError):
     """A receipt is malformed, is not signed by the ledger, or proves something else."""
+
+
+class UnknownKeyError(InvalidReceiptError):
+    """A signature is not that of a known key. A later member set can make it valid."""

@@ -158,3 +158,10 @@ class Account(Reply):
     held: Amount
     checkpoint: int | None = None
     as_of: AwareDatetime | None = None
+
+
+class MemberSets(Reply):
+    """The signed changes of replicas and keys that a region knows. `number` counts its own."""
+
+    number: int
+    sets: list[str]

@@ -1,9 +1,9 @@
 """Verifies receipts offline, and keeps them in a file."""
 
-import base64
 import fcntl
 import mmap
 import os
+import tempfile
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
@@ -11,11 +11,11 @@ from os import PathLike
 from pathlib import Path
 from typing import BinaryIO
 
-from ._encoding import Reader, Tag, compute_range_root
+from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
 from .events import Event, EventDecoder, read_time
 from .models import Outcome, Position, Status, Transfer
-from .trust_root import TrustRoot
+from .trust_root import Signature, TrustRoot
 
 
 @dataclass(frozen=True)
@@ -41,24 +41,21 @@ class _Header:
 
 def verify_receipt(encoded: str, trust_root: TrustRoot) -> Receipt:
     """Return the contents of a reply's `receipt`, or raise `InvalidReceiptError`."""
-    try:
-        return _read_receipt(Reader(base64.b64decode(encoded, validate=True)), trust_root)
-    except (ValueError, OverflowError) as error:
-        raise InvalidReceiptError(f"the receipt is malformed: {error}") from error
-
-
-def _read_receipt(reader: Reader, trust_root: TrustRoot) -> Receipt:
-    reader.check_prefix(Tag.RECEIPT)
-    header, digest = reader.read_hashed(Tag.BLOCK_HEADER, lambda: _read_header(reader, trust_root))
-    replica = trust_root.verify_signature(reader, header.region, digest)
-    first_index, decoder = reader.read_integer(32), EventDecoder(reader, trust_root.region_names)
-    pairs = reader.read_list(lambda: reader.read_hashed(Tag.EVENT, decoder.read_event))
-    proof = reader.read_list(reader.read_hash)
-    reader.check_end()
+    with decode_base64(encoded, Tag.RECEIPT) as reader:
+        header, digest = reader.read_hashed(
+            Tag.BLOCK_HEADER, lambda: _read_header(reader, trust_root)
+        )
+        signature, first_index = Signature.decode(reader), reader.read_integer(32)
+        decoder = EventDecoder(reader, trust_root.region_names)
+        pairs = reader.read_list(lambda: reader.read_hashed(Tag.EVENT, decoder.read_event))
+        proof = reader.read_list(reader.read_hash)
     leaves, events = [leaf for _, leaf in pairs], [event for event, _ in pairs]
     if compute_range_root(leaves, first_index, proof, header.event_count) != header.event_root:
         raise InvalidReceiptError(f"the events are not in block {header.height}")
-    return Receipt(header.region, header.height, header.time, replica, first_index, events)
+    trust_root.verify_signature(header.region, header.height, digest, signature)
+    return Receipt(
+        header.region, header.height, header.time, signature.replica, first_index, events
+    )
 
 
 def _read_header(reader: Reader, trust_root: TrustRoot) -> _Header:
@@ -111,11 +108,16 @@ class ReceiptFile:
         """Create the file, readable only by its owner, unless it exists."""
         self._path = Path(path).absolute()
         self._path.touch(mode=0o600)
-        directory = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        self._sync_directory()
+
+    def save_member_sets(self, region: str, number: int, body: bytes) -> None:
+        """Keep a reply of `GET /v1/member-sets` next to the file, for `--member-sets`."""
+        with tempfile.NamedTemporaryFile(dir=self._path.parent, delete=False) as file:
+            file.write(body)
+            file.flush()
+            os.fsync(file.fileno())
+        Path(file.name).replace(f"{self._path}.member-sets-{region}-{number}.json")
+        self._sync_directory()
 
     def append_reply(self, body: bytes) -> None:
         """Return once `body` is durable."""
@@ -126,6 +128,13 @@ class ReceiptFile:
             file.flush()
             fcntl.flock(file, fcntl.LOCK_UN)
             os.fsync(file)
+
+    def _sync_directory(self) -> None:
+        directory = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
 
     @staticmethod
     def _remove_torn_line(file: BinaryIO) -> None:
