@@ -47,7 +47,9 @@ lost keys as working. Refusing self-revocation needs neither: the sender has jus
 A check when the request arrives is not enough. An isolated follower accepts the request, rejoins, and
 forwards it. Passing the credential down to the state machine would add bytes and a lookup to every
 transfer. Instead the leader raises its admission floor at a revocation, which sends such a write back
-through a ReadIndex, and the HTTP layer repeats its check each time the handler resumes.
+through a ReadIndex, and the HTTP layer repeats its check each time the handler resumes. One window
+remains: a replica that executes the revocation between that check and the id lookup, which follows it
+without an await.
 
 ## Graceful shutdown
 

@@ -32,6 +32,8 @@ enum Command {
     SetLink(SetLinkArguments),
     /// End a replica with SIGKILL
     Kill(ReplicaArguments),
+    /// End a replica with SIGTERM, and wait for its graceful shutdown
+    Stop(ReplicaArguments),
     /// Stop a replica with SIGSTOP
     Pause(ReplicaArguments),
     /// Continue a paused replica
@@ -179,6 +181,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::RestoreRegion(arguments) => tamper::restore_region(arguments).await,
         Command::SetLink(arguments) => set_link(arguments).await,
         Command::Kill(replica) => replica.apply_action(ReplicaAction::Kill).await,
+        Command::Stop(replica) => replica.apply_action(ReplicaAction::Stop).await,
         Command::Pause(replica) => replica.apply_action(ReplicaAction::Pause).await,
         Command::Resume(replica) => replica.apply_action(ReplicaAction::Resume).await,
         Command::Restart(replica) => replica.apply_action(ReplicaAction::Restart).await,

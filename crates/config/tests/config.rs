@@ -118,7 +118,8 @@ fn handshake_identifies_clients_and_replicas() {
     let replica =
         run_handshake(directory, &get_credential(directory, "replica"), &server_name).unwrap();
     assert_eq!(identify_replica(&genesis, &replica), Some((1, 2)));
-    assert_eq!(identify_replica(&build_genesis(2), &replica), None);
+    // A replica that was added later has an index beyond the trust root.
+    assert_eq!(identify_replica(&build_genesis(2), &replica), Some((1, 2)));
     assert_eq!(identify_client(&replica), None);
 }
 

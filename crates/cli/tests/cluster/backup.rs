@@ -47,6 +47,8 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
     let first_file = cluster.controller.get_directory().join(format!("backup/blocks-{:020}", 1));
     let first_contents = fs::read(&first_file).unwrap();
     cluster.open_account("sg:2:1", 0).await;
+    // The trust root then lists none of the keys that sign the last head.
+    cluster.run_json("admin rotate-key sg").await;
     let second = back_up(&cluster).await;
     assert!(
         second["copied_block_count"].as_u64().unwrap() + first

@@ -11,6 +11,15 @@ use crate::support::{Cluster, build_transfer};
 const CREDENTIALS: [&str; 7] =
     ["bank-1", "bank-2", "bank-3", "treasury", "operator", "auditor", "replica"];
 
+const STATUS_QUERY: &str = r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03">
+<FIToFIPmtStsReq><GrpHdr><MsgId>1</MsgId><CreDtTm>2027-01-08T00:00:00Z</CreDtTm></GrpHdr>
+<TxInf><OrgnlEndToEndId>1</OrgnlEndToEndId></TxInf></FIToFIPmtStsReq></Document>"#;
+
+/// A string stands for a body that is not JSON.
+fn format_body(body: &Value) -> String {
+    body.as_str().map_or_else(|| body.to_string(), str::to_owned)
+}
+
 #[tokio::test]
 async fn each_route_is_forbidden_to_all_but_its_roles() {
     let cluster = Cluster::start();
@@ -63,6 +72,10 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/transfers/lookup", Some(json!({"ids": [Uuid::nil()], "bank": 1})), transfer_readers),
         ("/v1/events?bank=1", None, &["bank-1", "operator", "auditor"]),
         ("/v1/accounts/sg:1:1/statement", None, &["bank-1", "operator", "auditor"]),
+        ("/v1/directory", None, &CREDENTIALS[..6]),
+        ("/v1/iso20022", Some(json!(STATUS_QUERY)), &CREDENTIALS[..3]),
+        ("/v1/member-sets", None, &CREDENTIALS[..6]),
+        ("/v1/admin/enrollments", Some(json!("")), &["operator"]),
         ("/v1/admin/commands", Some(command), &["operator"]),
         ("/v1/admin/settings", None, &["operator", "auditor"]),
         ("/v1/admin/credentials", None, &["operator", "auditor"]),
@@ -78,7 +91,7 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         let client = cluster.create_client(credential).with_retries(false);
         for (path, body, permitted) in &routes {
             let method = if body.is_some() { Method::POST } else { Method::GET };
-            let body = body.as_ref().map(ToString::to_string).unwrap_or_default();
+            let body = body.as_ref().map(format_body).unwrap_or_default();
             let submission_count = cluster.lock_state("sg").submissions.len();
             let result = client.send_raw_request("sg", method, path, body).await;
             let status = result.as_ref().err().and_then(Error::get_problem).map(|it| it.status);
