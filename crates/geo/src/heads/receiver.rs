@@ -122,6 +122,12 @@ impl HeadReceiver {
         update: HeadUpdate,
     ) -> Option<Arc<CertifiedHead>> {
         let (epoch, certified) = (update.epoch, update.head.clone());
+        // A head for an earlier session can cross into this one, ahead of the member set that
+        // verifies it. The sender repeats it in the current epoch.
+        let origin = &self.origins[from.index()];
+        if origin.session == SessionState::Opened && epoch != origin.epoch {
+            return None;
+        }
         let is_admitted = certified.head.region == from
             && self.admit_head(&certified)
             && !self.alarms.is_stopped(from);
