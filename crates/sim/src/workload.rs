@@ -180,6 +180,10 @@ impl World {
             6 if let Some(held) = self.checker.find_undelivered_outcome(source) => {
                 (source, Operation::Prove(held.get_key()))
             }
+            // The channel's first transfer then needs the outcome tree of an earlier checkpoint.
+            5 if let Some(held) = self.checker.find_undelivered_outcome(source) => {
+                (source, Operation::Prove(self.checker.get_first_hold(held).get_key()))
+            }
             4..7 => (either, Operation::Prove(key)),
             variant => {
                 transfer.amount = create_amount(transfer.amount.get() + u64::from(variant == 9));

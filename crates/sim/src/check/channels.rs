@@ -79,6 +79,12 @@ impl Checker {
         oldest.find(|hold| hold.decision.is_some()).map(|hold| &hold.transfer)
     }
 
+    /// Returns the first transfer of the channel in which `held` is a hold.
+    pub fn get_first_hold(&self, held: &Transfer) -> &Transfer {
+        let (source, destination) = (held.debit_account.region(), held.credit_account.region());
+        &self.channels[source.index()][destination.index()].holds[0].transfer
+    }
+
     pub(super) fn get_hold(&self, record: &Record) -> Option<&Hold> {
         let (Request::Transfer(transfer), Outcome::Held { sequence }) =
             (&record.request, record.outcome)
