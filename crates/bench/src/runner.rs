@@ -63,7 +63,6 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     ));
     let deployment = Deployment::open(&options.location, &options.binary, &scenario).await?;
     drop(stage);
-    let genesis = zledger_config::load_trust_root(&deployment.cluster_file.trust_root)?;
     let context =
         Arc::new(Context::new(scenario, deployment.cluster_file.clone(), deployment.is_new)?);
 
@@ -72,7 +71,12 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
         result = runner.run(deployment.is_new) => result,
         Err(error) = watch_for_exits(&deployment) => Err(error),
     };
-    let record = runner.finish(result).await;
+    // The keys of an existing cluster may have changed, before or during the run.
+    let cluster = runner.audit.cluster.clone();
+    let update = cluster.update_member_sets().await;
+    let genesis = cluster.genesis().clone();
+    let record =
+        runner.finish(result.and(update.map_err(|failure| anyhow::anyhow!("{failure:#}")))).await;
     drop(deployment);
 
     let _stage = options.progress.start_stage("Checking what the clients recorded");

@@ -169,3 +169,34 @@ fn build_directory(
     let retired = (0..=u8::MAX).filter(|&replica| history.is_retired(region, replica));
     RegionDirectory { replicas: replicas.collect(), retired: retired.collect() }
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::Format;
+    use zledger_types::{EndorsedMemberSet, Member, Region, Signer};
+
+    use super::*;
+
+    #[test]
+    fn directory_has_the_recorded_address_of_a_replacement_and_retires_its_predecessor() {
+        let (key, region) = (SigningKey::from_bytes(&[1; 32]), RegionId(0));
+        let replica_keys = vec![(&key).into()];
+        let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
+        let mut history = MemberHistory::clone(&genesis.unwrap().get_member_history());
+        let [old, recorded, relay] =
+            ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+        let (wan_address, peer_address, api_url) = (recorded.to_string(), "".into(), "".into());
+        let endpoints = Some(Endpoints { peer_address, wan_address, api_url });
+        let members = [(1, Member { key: (&key).into(), is_voter: true, endpoints })].into();
+        let set = MemberSet { number: 1, height: 1, members, ..history.get_latest(region).clone() };
+        let signer = Signer { ledger: history.ledger(), region, replica: 0, key };
+        let signatures = vec![signer.sign(set.compute_hash())];
+        history.insert(&Arc::new(EndorsedMemberSet { set, signatures })).unwrap();
+
+        for (configured, address) in [(&[old][..], recorded), (&[old, relay], relay)] {
+            let replica = PeerReplica { address, server_name: "replica-1.sg.zledger".into() };
+            let expected = RegionDirectory { replicas: [(1, replica)].into(), retired: [0].into() };
+            assert_eq!(build_directory(&history, (region, "sg"), configured), expected);
+        }
+    }
+}

@@ -236,3 +236,83 @@ impl Endpoints {
 fn find_member(set: &mut MemberSet, replica: u8) -> Result<&mut Member, MemberChangeError> {
     set.members.get_mut(&replica).ok_or(MemberChangeError::NotMember(replica))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Region, SigningKey};
+
+    fn create_key(byte: u8) -> SigningKey {
+        SigningKey::from_bytes(&[byte; 32])
+    }
+
+    /// Replica `i` has key `i`.
+    fn create_membership(replica_count: u8) -> Membership {
+        let replica_keys = (0..replica_count).map(|it| (&create_key(it)).into()).collect();
+        let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys };
+        Membership::new(&Genesis::new(vec![region]).unwrap(), RegionId(0))
+    }
+
+    fn create_signer(membership: &Membership, replica: u8, key: u8) -> Signer {
+        let (ledger, region) = (membership.history.ledger(), membership.region);
+        Signer { ledger, region, replica, key: create_key(key) }
+    }
+
+    fn enroll(membership: &Membership, replica: u8, key: u8, address: &str) -> Box<Enrollment> {
+        let (peer_address, wan_address) = (address.to_owned(), address.to_owned());
+        let endpoints = Endpoints { peer_address, wan_address, api_url: "https://host".into() };
+        Box::new(Enrollment::new(&create_signer(membership, replica, key), Some(endpoints)))
+    }
+
+    fn endorse(membership: &Membership, set: MemberSet) -> Arc<EndorsedMemberSet> {
+        let sign = |replica| create_signer(membership, replica, replica).sign(set.compute_hash());
+        let signatures = membership.get_current().list_voters().map(sign).collect();
+        Arc::new(EndorsedMemberSet { set, signatures })
+    }
+
+    #[test]
+    fn invalid_change_is_refused_with_its_cause() {
+        use MemberChange::*;
+
+        let mut membership = create_membership(9);
+        let address = "10.0.0.1:1";
+        let mut forged = enroll(&membership, 0, 20, address);
+        forged.applicant.key = (&create_key(21)).into();
+        let require_errors = |membership: &Membership, cases: Vec<(MemberChange, &str)>| {
+            for (change, expected) in cases {
+                let error = membership.derive_successor(&change, 5).unwrap_err().to_string();
+                assert!(error.contains(expected), "{error}");
+            }
+        };
+        let cases = vec![
+            (Remove(9), "replica 9 is no member"),
+            (Promote(0), "is a voter already"),
+            (AddLearner(enroll(&membership, 10, 10, address)), "index is 10; expected 9"),
+            (AddLearner(enroll(&membership, 9, 9, "0.0.0.0:1")), "expected two addresses"),
+            (RotateKey(enroll(&membership, 0, 1, address)), "is or was in use"),
+            (RotateKey(forged), "not signed with its own key"),
+        ];
+        require_errors(&membership, cases);
+        require_errors(&create_membership(1), vec![(Remove(0), "would have 0 voters")]);
+
+        let action = AdminAction::ChangeMembers(AddLearner(enroll(&membership, 9, 9, address)));
+        membership.execute_action(&action, 1).unwrap();
+        require_errors(&membership, vec![(Remove(0), "set 1 is not endorsed yet")]);
+        membership.record_set(&endorse(&membership, membership.pending.clone().unwrap())).unwrap();
+        let second = AddLearner(enroll(&membership, 10, 10, address));
+        require_errors(&membership, vec![(Promote(9), "have 10 voters"), (second, "is a learner")]);
+    }
+
+    #[test]
+    fn region_records_only_the_own_set_that_its_chain_derived() {
+        let mut membership = create_membership(3);
+        let set = membership.derive_successor(&MemberChange::Remove(2), 1).unwrap();
+        let endorsed = endorse(&membership, set);
+        assert_eq!(membership.record_set(&endorsed), None);
+        membership.execute_action(&AdminAction::ChangeMembers(MemberChange::Remove(2)), 1).unwrap();
+        assert_eq!(membership.record_set(&endorsed), Some(()));
+        assert_eq!(membership.record_set(&endorsed), None);
+        let is_retired = |replica| membership.history.is_retired(RegionId(0), replica);
+        assert_eq!([1, 2, 3].map(is_retired), [false, true, false]);
+    }
+}

@@ -25,7 +25,7 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REPLAY_SIZE: usize = 2_000_000;
 
 pub struct Auditor {
-    cluster: Arc<Cluster>,
+    pub cluster: Arc<Cluster>,
     state: WatchState,
     /// The indexes of the regions whose history a step has rewritten or rolled back.
     pub rewritten_regions: BTreeSet<usize>,

@@ -3,9 +3,11 @@
 use std::fs;
 use std::sync::Arc;
 
-use serde_json::json;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use serde_json::{Value, json};
 use zledger_client::api::Uuid;
 use zledger_config::write_json;
+use zledger_types::encoding::Format;
 use zledger_types::*;
 
 use crate::history::*;
@@ -34,6 +36,26 @@ fn start_and_pin(round_count: u8) -> Servers {
 fn repeat_signature(certified: &mut Option<Arc<CertifiedHead>>) {
     let signatures = &mut Arc::make_mut(certified.as_mut().unwrap()).signatures;
     signatures[1] = signatures[0];
+}
+
+#[test]
+fn watchers_with_different_member_sets_prove_a_fork() {
+    let (chains, servers) = (execute_rounds(2), start_and_pin(2));
+    let chain = &chains[0];
+    for (name, removed) in [("other", 1), ("state", 2)] {
+        let membership = Membership::new(&chain.genesis, chain.region);
+        let set = membership.derive_successor(&MemberChange::Remove(removed), 1000).unwrap();
+        let signatures =
+            (0..2).map(|it| chain.create_signer(it).sign(set.compute_hash())).collect();
+        let endorsed = EndorsedMemberSet { set, signatures };
+        let mut state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
+        state["member_sets"] = json!([BASE64_STANDARD.encode(endorsed.encode())]);
+        write_json(&servers.get_path(name), &state).unwrap();
+    }
+    run_watch(&servers, "").expect_success();
+    let text = "two different successors";
+    run_watch(&servers, "--compare other").expect_findings(&["sg"], "fork", text);
+    servers.verify_evidence("state.evidence.json").expect_findings(&["sg"], "fork", text);
 }
 
 /// The attacks that other verifiers have accepted: a proof that is checked only in part, and a

@@ -4,4 +4,5 @@ mod alarms;
 mod channels;
 mod checkpoints;
 mod harness;
+mod members;
 mod routing;

@@ -6,6 +6,7 @@
 //! that Raft would not have needed anyway.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use futures_channel::oneshot;
@@ -68,10 +69,10 @@ impl Node {
             return;
         };
         let signatures = self.membership.get_signatures(pending);
-        if !signatures.contains_key(&signature.replica) {
+        if let Entry::Vacant(entry) = signatures.entry(signature.replica) {
             let (ledger, digest) = (self.context.genesis.id(), pending.compute_hash());
             match membership.get_current().verify_signature(ledger, digest, &signature) {
-                Ok(()) => _ = signatures.insert(signature.replica, signature),
+                Ok(()) => _ = entry.insert(signature),
                 Err(error) => tracing::warn!(number, %error, "dropped an endorsement"),
             }
         }

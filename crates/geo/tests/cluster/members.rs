@@ -1,0 +1,72 @@
+//! Member sets reach every region, and two successors of one set are a fork.
+
+use std::sync::Arc;
+
+use zledger_types::encoding::Format;
+use zledger_types::*;
+
+use crate::harness::Cluster;
+
+const ORIGIN: usize = 2;
+
+fn get_set_number(cluster: &Cluster, observer: usize) -> u32 {
+    cluster.regions[observer].view.membership.history.get_latest(RegionId(ORIGIN as u8)).number
+}
+
+/// Commits both blocks of `change`. The region's only voter keeps its key.
+fn change_members(cluster: &mut Cluster, change: MemberChange) {
+    let (id, action) = (TransferId([0xad; 16]), AdminAction::ChangeMembers(change));
+    let request = AdminRequest { id, operator: CredentialId::default(), action };
+    cluster.regions[ORIGIN].pending.requests.push(Request::Administer(Box::new(request)));
+    cluster.run_until(100, |cluster| cluster.regions[ORIGIN].view.membership.pending.is_some());
+    let region = &mut cluster.regions[ORIGIN];
+    let set = region.view.membership.pending.clone().unwrap();
+    let signatures = vec![region.config.signer.sign(set.compute_hash())];
+    let control = Control::RecordMemberSet(Arc::new(EndorsedMemberSet { set, signatures }));
+    region.pending.commands.push(Command::Control(control));
+    cluster.run_until(100, |cluster| cluster.regions[ORIGIN].view.membership.pending.is_none());
+}
+
+fn add_learner(cluster: &mut Cluster, replica: u8, key_byte: u8) {
+    let key = SigningKey::from_bytes(&[key_byte; 32]);
+    let signer = Signer { replica, key, ..Signer::clone(&cluster.regions[ORIGIN].config.signer) };
+    let (address, api_url) = ("10.0.0.1:1".to_owned(), "https://10.0.0.1".to_owned());
+    let endpoints = Endpoints { peer_address: address.clone(), wan_address: address, api_url };
+    let enrollment = Enrollment::new(&signer, Some(endpoints));
+    change_members(cluster, MemberChange::AddLearner(Box::new(enrollment)));
+}
+
+#[test]
+fn long_chain_arrives_through_a_relay_after_an_outage() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(0);
+    for replica in 1..=150 {
+        add_learner(&mut cluster, replica, replica + 100);
+        change_members(&mut cluster, MemberChange::Remove(replica));
+    }
+    assert_eq!(get_set_number(&cluster, 0), 0);
+    cluster.network.cut_links(|from, to| from != 1 && to != 1);
+    cluster.run_until(10_000, |cluster| get_set_number(cluster, 0) == 300);
+    cluster.network.heal_links();
+    cluster.submit_transfer(ORIGIN, 0);
+    cluster.drain_and_check(20_000);
+}
+
+#[test]
+fn two_successors_raise_a_fork_alarm_in_every_region() {
+    let mut cluster = Cluster::start();
+    let height = cluster.regions[ORIGIN].view.height;
+    add_learner(&mut cluster, 1, 101);
+    cluster.run_until(2000, |cluster| get_set_number(cluster, 0) == 1);
+    cluster.network.isolate_region(ORIGIN);
+    cluster.restore_region(ORIGIN, height);
+    add_learner(&mut cluster, 1, 102);
+    cluster.network.heal_links();
+    let get_alarm = |cluster: &Cluster, observer: usize| {
+        cluster.regions[observer].view.peers[ORIGIN].alarm.clone()
+    };
+    cluster.run_until(8000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    let alarm = get_alarm(&cluster, 0).unwrap();
+    assert!(matches!(alarm.proof, Some(AlarmProof::MemberSets(_))), "{alarm:?}");
+    assert_eq!(alarm.verify(&cluster.regions[0].config.genesis), Ok(()));
+}
