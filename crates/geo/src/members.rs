@@ -56,6 +56,13 @@ impl MemberExchange {
         self.sessions[peer.index()] = None;
     }
 
+    /// Returns whether `peer`'s cursors have arrived, which are its first message in a session.
+    /// Anything earlier was meant for the previous session: a head may then lack its sets, and a
+    /// status would start heads without them.
+    pub fn has_cursors(&self, peer: RegionId) -> bool {
+        self.sessions[peer.index()].as_ref().is_some_and(|session| !session.unsent.is_empty())
+    }
+
     /// Takes this region's own sets, once its chain has recorded them.
     pub fn handle_membership(
         &mut self,

@@ -51,6 +51,8 @@ pub(crate) struct Machine {
     pub trust: Trust,
     /// Whether the machine stays down until the permanent faults end.
     pub is_retired: bool,
+    /// Whether the operator has asked for its removal, which may be committed at any later time.
+    pub may_be_removed: bool,
     pub clock_offset_ms: i64,
     pub ports: VirtualPorts,
     pub process: Option<Process>,
@@ -68,6 +70,7 @@ impl Machine {
             backup: None,
             trust: Trust::Unverified,
             is_retired: false,
+            may_be_removed: false,
             clock_offset_ms: 0,
             ports: VirtualPorts::default(),
             process: None,

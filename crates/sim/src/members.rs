@@ -86,12 +86,18 @@ impl World {
     fn draw_member_action(&mut self, target: Address) -> Option<AdminAction> {
         let set = self.checker.get_membership(target.region).get_current();
         let learner = set.members.iter().find(|(_, it)| !it.is_voter).map(|(replica, _)| *replica);
-        let can_remove = set.list_voters().count() > MIN_VOTER_COUNT;
+        let is_staying =
+            |voter: &Address| *voter != target && !self.machines[*voter].may_be_removed;
+        let can_remove = self.list_voters(target.region).into_iter().filter(is_staying).count()
+            >= MIN_VOTER_COUNT;
         let change = match (self.random.draw_index(10), learner) {
             (0, _) => return Some(AdminAction::TransferLeadership(Some(target.replica))),
             (1..4, _) => MemberChange::RotateKey(self.enroll_key(target)?),
             _ if usize::from(self.scenario.replica_count) < MIN_VOTER_COUNT => return None,
-            (4..6, _) if can_remove => MemberChange::Remove(target.replica),
+            (4..6, _) if can_remove => {
+                self.machines[target].may_be_removed = true;
+                MemberChange::Remove(target.replica)
+            }
             (_, Some(learner)) => MemberChange::Promote(learner),
             (_, None) => {
                 let address = self.provision_machine(target.region)?;
