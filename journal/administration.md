@@ -55,7 +55,10 @@ without an await.
 
 The leader hands over first, and then the listener drains. In the test of a rolling restart of 21
 replicas (debug build, busy 32-core machine, 96 closed-loop senders), 51,422 transfers in 12.3 s had no
-failure, and the longest call took 110 ms.
+failure, and the longest call took 110 ms. Under `zledger bench` at 3,000 transfers/s in each of three
+regions, on an overloaded machine (load average above 80), all 21 were restarted within 15 s. None of
+416,601 transfers failed, and the checker passed. 1,687 reads went unanswered: the benchmark sends each
+read once, to one replica.
 
 A certificate is renewed by such a restart. Reloading it in place would need a resolver for each of the
 three listeners and the dialers, to save a restart that no client notices.

@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
+use futures_util::future::OptionFuture;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -150,7 +151,7 @@ impl<B: Backend> Acceptor<B> {
         let mut is_stopping = self.is_stopping.subscribe();
         tokio::select! {
             result = &mut connection => return result,
-            Some(()) = async { Some(check?.wait_until_invalid().await) } => {
+            Some(()) = OptionFuture::from(check.map(CredentialCheck::wait_until_invalid)) => {
                 return Err("the credential expired or was revoked".into());
             }
             _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}

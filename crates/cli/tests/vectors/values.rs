@@ -1,5 +1,7 @@
 //! Vectors for the encoding and for the Merkle trees.
 
+use std::borrow::Cow;
+
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use zledger_merkle::{MemoryTree, compute_tree_head, hash_leaf, prove_consistency, prove_range};
@@ -40,8 +42,33 @@ pub fn list_values(history: &History) -> Vec<Value> {
         describe_value("fra head", checkpoint.cut.get_head(FRA).unwrap()),
         describe_value("checkpoint 3", checkpoint),
     ]);
+    vectors.extend(list_admin_events());
     vectors.extend(list_malformed_values(history));
     vectors
+}
+
+fn list_admin_events() -> Vec<Value> {
+    let [operator, credential, predecessor] = [1, 2, 3].map(|byte| CredentialId([byte; 32]));
+    let (principal, holder) = (Principal::Bank(BankId(300)), "Payment hub".to_owned());
+    let record = IssuedCredential { principal, holder, expires_at_ms: 1_900_000_000_000 };
+    let actions = [
+        AdminAction::SetLinkSettings(LinkSettings::default()),
+        AdminAction::LimitDrain {
+            source: Some(FRA),
+            transfers_per_second: 20_000,
+            duration_ms: 60_000,
+        },
+        AdminAction::ResumeDrain(None),
+        AdminAction::IssueCredential { credential, record, replaces: Some(predecessor) },
+        AdminAction::RevokeCredential(credential),
+    ];
+    let describe_action = |action: AdminAction| {
+        let name = action.get_name();
+        let request = AdminRequest { id: TransferId([0xb1; 16]), operator, action };
+        let request = Cow::Owned(Request::Administer(Box::new(request)));
+        describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
+    };
+    actions.map(describe_action).into()
 }
 
 /// Each is a valid encoding with one run of hexadecimal digits replaced.
