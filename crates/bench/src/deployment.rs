@@ -29,7 +29,7 @@ pub enum ClusterLocation {
 /// Fields drop in order, so the processes end before their directory is deleted.
 pub(crate) struct Deployment {
     pub cluster_file: ClusterFile,
-    /// Absent if the cluster has no supervisor on this machine, which rules out faults.
+    /// Absent if the cluster has no supervisor on this machine, which rules out most faults.
     pub controller: Option<Controller>,
     /// Whether the ledger is empty.
     pub is_new: bool,
@@ -100,7 +100,8 @@ impl Deployment {
         let controller = status.map(|_| controller);
         if let Some(controller) = &controller {
             reset_links(controller, scenario).await?;
-        } else if let Some(step) = scenario.steps.iter().find(|step| step.action.is_fault()) {
+        } else if let Some(step) = scenario.steps.iter().find(|step| step.action.needs_supervisor())
+        {
             bail!(
                 "action {:?} needs a cluster that `zledger dev up` runs in {}",
                 step.name,

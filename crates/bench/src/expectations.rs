@@ -86,6 +86,12 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
     ] {
         report.failed_expectations.extend(check_maximum("run", key, limit, actual));
     }
+    let goodput_mbit = report.find_busiest_link().map_or(0.0, |(_, _, link)| link.goodput_mbit);
+    if let Some(limit) = expect.min_drain_goodput_mbit.filter(|&limit| goodput_mbit < limit) {
+        report
+            .failed_expectations
+            .push(format!("run: min_drain_goodput_mbit is {limit}, measured {goodput_mbit:.2}"));
+    }
     for alarm in &report.alarms {
         if !scenario
             .steps

@@ -29,6 +29,8 @@ pub struct LinkCounters {
     pub oldest_held_age_ms: u64,
     pub autonomous_entries: u64,
     pub mode: Option<api::LinkMode>,
+    /// Whether the source hears the destination. Only a leader reports it.
+    pub is_receiving: Option<bool>,
 }
 
 impl LinkCounters {
@@ -160,6 +162,7 @@ impl State {
                     oldest_held_age_ms: link.oldest_held_age_ms.unwrap_or(0),
                     autonomous_entries: link.autonomous_entries,
                     mode: Some(link.mode),
+                    is_receiving: link.is_receiving,
                 };
             }
         }

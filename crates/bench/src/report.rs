@@ -38,6 +38,8 @@ pub struct Report {
     /// UDP payload bytes in both directions during the drain, per buffered transfer. Without a
     /// drain, the bytes of the whole run per cross-region transfer.
     pub wan_bytes_per_transfer: f64,
+    /// By source, then destination, the part of that drain that each direction carried.
+    pub drain_links: BTreeMap<String, BTreeMap<String, LinkDrain>>,
     /// The highest resident set size of any replica.
     pub peak_replica_rss_bytes: u64,
     /// The disk space of all data directories.
@@ -56,6 +58,29 @@ pub struct Report {
     pub sample_proof: Option<api::Proof>,
     /// By region, one point for each second of the steps.
     pub timeline: BTreeMap<String, Vec<TimelinePoint>>,
+}
+
+impl Report {
+    /// Returns the source, destination and figures of the direction with the largest backlog.
+    pub fn find_busiest_link(&self) -> Option<(&str, &str, &LinkDrain)> {
+        let links = self.drain_links.iter().flat_map(|(source, links)| {
+            links.iter().map(move |(destination, link)| (&**source, &**destination, link))
+        });
+        links.max_by_key(|(_, _, link)| link.payload_bytes)
+    }
+}
+
+/// One direction's part of a drain.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct LinkDrain {
+    /// The transfers of its backlog.
+    pub buffered_count: u64,
+    /// The size of their encodings, without parcels, proofs, heads or outcomes.
+    pub payload_bytes: u64,
+    /// From the heal until all of them were final at the source, to about 100 ms.
+    pub seconds: f64,
+    /// `payload_bytes` over `seconds`, in Mbit/s.
+    pub goodput_mbit: f64,
 }
 
 /// The measurements of one step.

@@ -68,6 +68,8 @@ pub struct RunExpectations {
     pub max_restart_seconds: Option<f64>,
     /// Limit on the time from the heal until a checkpoint covers the drained backlog.
     pub max_checkpoint_covering_backlog_seconds: Option<f64>,
+    /// Lower limit on the drain's goodput in the direction with the largest backlog.
+    pub min_drain_goodput_mbit: Option<f64>,
 }
 
 /// Conditions of the link between two regions, applied in each direction.

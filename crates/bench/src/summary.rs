@@ -121,6 +121,14 @@ fn format_figures(report: &Report) -> String {
             report.checkpoint_covering_backlog_seconds, report.wan_bytes_per_transfer
         ));
     }
+    if let Some((source, destination, link)) = report.find_busiest_link() {
+        lines.push(format!(
+            "       largest backlog, {source} to {destination}: {} in {:.1} s, {:.1} Mbit/s of goodput",
+            DecimalBytes(link.payload_bytes),
+            link.seconds,
+            link.goodput_mbit
+        ));
+    }
     if report.disk_bytes > 0 {
         let (memory, disk) =
             (BinaryBytes(report.peak_replica_rss_bytes), DecimalBytes(report.disk_bytes));

@@ -1,7 +1,8 @@
 //! Turns the record of a run into its report, after the cluster has stopped.
 
 use zledger_client::api::StepKind;
-use zledger_types::Genesis;
+use zledger_types::encoding::Format;
+use zledger_types::{Amount, Genesis, HoldParcel};
 
 use super::drain::CompleteDrain;
 use crate::accounts::AccountLayout;
@@ -9,11 +10,11 @@ use crate::check::{Violations, check_history};
 use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::expectations::{check_run_expectations, check_step_expectations};
-use crate::history::{History, RegionHistory, Status, Totals, to_seconds};
+use crate::history::{History, RegionHistory, Status, Totals, Transfer, to_seconds};
 use crate::metrics::{Measurements, Phase};
 use crate::monitor::Sample;
 use crate::parallel::map_regions;
-use crate::report::{Checked, Report};
+use crate::report::{Checked, LinkDrain, Report};
 use crate::session::Recording;
 
 /// Everything that a run has recorded.
@@ -58,7 +59,7 @@ impl RunRecord {
 
     pub fn build_report(mut self, context: &Context, genesis: &Genesis) -> Report {
         self.report_phases(context);
-        self.report_drain();
+        self.report_drain(context, genesis);
         check_run_expectations(&context.scenario, &mut self.report);
 
         let (mut report, mut violations) = (self.report, Violations::default());
@@ -121,7 +122,7 @@ impl RunRecord {
     }
 
     /// Counts the endings of the last drain's backlog from the clients' record, not from counters.
-    fn report_drain(&mut self) {
+    fn report_drain(&mut self, context: &Context, genesis: &Genesis) {
         let report = &mut self.report;
         let Some(drain) = &self.last_drain else {
             let records =
@@ -137,32 +138,64 @@ impl RunRecord {
             let initial =
                 self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
             let skipped_count = range.start.saturating_sub(initial.unwrap_or_default().sent_count);
-            let statuses = list_channel_statuses(&self.recordings[source].history, destination);
+            let holds = list_channel_holds(&self.recordings[source].history, destination);
             let buffered_count = range.end - range.start;
-            for status in statuses.skip(skipped_count as usize).take(buffered_count as usize) {
+            let mut payload_bytes = 0;
+            for (transfer, status) in
+                holds.skip(skipped_count as usize).take(buffered_count as usize)
+            {
+                payload_bytes += measure_payload(&context.layout, genesis, transfer);
                 report.credited_count += u64::from(status == Status::Settled);
                 report.refunded_count += u64::from(matches!(status, Status::Refunded(_)));
             }
             report.buffered_count += buffered_count;
+            let ended_at = drain.find_end(&self.samples, (source, destination));
+            let seconds = to_seconds((ended_at - drain.started_at).max(1));
+            let goodput_mbit = payload_bytes as f64 * 8.0 / 1e6 / seconds;
+            let links = report.drain_links.entry(context.get_region_name(source).into());
+            links.or_default().insert(
+                context.get_region_name(destination).into(),
+                LinkDrain { buffered_count, payload_bytes, seconds, goodput_mbit },
+            );
         }
         report.wan_bytes_per_transfer =
             drain.wan_bytes as f64 / report.buffered_count.max(1) as f64;
     }
 }
 
-/// Returns the final statuses of the holds toward `destination`, in the order of their channel.
-fn list_channel_statuses(
+/// Returns the holds toward `destination` and their final statuses, in the order of their channel.
+fn list_channel_holds(
     history: &RegionHistory,
     destination: usize,
-) -> impl Iterator<Item = Status> {
+) -> impl Iterator<Item = (&Transfer, Status)> {
     let records = history
         .iter_transfers()
         .filter(|record| record.transfer.credit.get_region() == destination);
-    let outcomes = records.filter_map(|record| record.final_outcome);
+    let outcomes = records.filter_map(|record| Some((&record.transfer, record.final_outcome?)));
     let mut holds: Vec<_> =
-        outcomes.filter(|outcome| !matches!(outcome.status, Status::Rejected(_))).collect();
-    holds.sort_unstable_by_key(|outcome| outcome.position);
-    holds.into_iter().map(|outcome| outcome.status)
+        outcomes.filter(|(_, outcome)| !matches!(outcome.status, Status::Rejected(_))).collect();
+    holds.sort_unstable_by_key(|(_, outcome)| outcome.position);
+    holds.into_iter().map(|(transfer, outcome)| (transfer, outcome.status))
+}
+
+/// Returns the size of `transfer` in a parcel of holds.
+fn measure_payload(layout: &AccountLayout, genesis: &Genesis, transfer: &Transfer) -> u64 {
+    let convert_account = |account| {
+        let text = layout.format_account(account).to_string();
+        genesis.parse_account_id(&text).expect("the ledger accepted this account id")
+    };
+    let currency = &layout.currencies[layout.get_currency(transfer.debit)].code;
+    let transfer = zledger_types::Transfer {
+        id: transfer.id.into(),
+        debit_account: convert_account(transfer.debit),
+        credit_account: convert_account(transfer.credit),
+        amount: Amount::new(transfer.amount).expect("the ledger accepted this amount"),
+        currency: currency.parse().expect("the ledger accepted this currency"),
+        reference: None,
+        deadline_ms: None,
+    };
+    let measure_parcel = |transfers| HoldParcel { transfers, ..Default::default() }.encode().len();
+    (measure_parcel(vec![transfer]) - measure_parcel(Vec::new())) as u64
 }
 
 fn count_checked(regions: &[RegionHistory], evidence: &[Evidence]) -> Checked {

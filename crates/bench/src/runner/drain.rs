@@ -39,6 +39,16 @@ pub struct CompleteDrain {
     pub wan_bytes: u64,
 }
 
+impl CompleteDrain {
+    /// Returns when `samples` first showed the whole backlog of `direction` as final.
+    pub fn find_end(&self, samples: &[Sample], direction: Direction) -> Timestamp {
+        let ((source, destination), end) = (direction, self.backlog[&direction].end);
+        let is_final = |sample: &&Sample| sample.links[source][destination].resolved_count >= end;
+        let time = samples.iter().find(is_final).map_or(self.ended_at, |sample| sample.time);
+        time.clamp(self.started_at, self.ended_at)
+    }
+}
+
 #[derive(Default)]
 pub struct Drains {
     pub last_complete: Option<CompleteDrain>,

@@ -1,18 +1,27 @@
 //! The link actions.
+//!
+//! Without a supervisor, `cut` and `heal` wait until someone else has changed the network, such as
+//! an operator with a firewall, and the regions' leaders report that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use zledger_testbed::Controller;
 
 use super::Runner;
 use crate::deployment::apply_link;
+use crate::history::Timestamp;
+use crate::monitor::Sample;
+use crate::progress::Stage;
 use crate::scenario::{Link, LinkSelection, Oscillation, Scenario};
+
+const EXTERNAL_CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+const EXTERNAL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A source region and a destination region.
 pub type Direction = (usize, usize);
@@ -103,29 +112,76 @@ pub fn list_directions(
 }
 
 impl Runner {
-    pub(super) async fn cut_links(&mut self, selection: &LinkSelection) -> Result<()> {
+    pub(super) async fn cut_links(
+        &mut self,
+        selection: &LinkSelection,
+        stage: &Stage,
+    ) -> Result<()> {
         let LinkSelection { between, one_way } = selection;
-        self.get_controller().cut(to_names(between), *one_way).await?;
-        self.links.cut_directions.extend(list_directions(
-            &self.context.scenario,
-            between.as_ref(),
-            *one_way,
-        ));
+        let directions = list_directions(&self.context.scenario, between.as_ref(), *one_way);
+        match &self.controller {
+            Some(controller) => controller.cut(to_names(between), *one_way).await?,
+            None => {
+                let is_silent = |sample: &Sample, &direction: &Direction| {
+                    get_reception(sample, direction) == Some(false)
+                };
+                let is_cut = |sample: &Sample| directions.iter().all(|it| is_silent(sample, it));
+                self.wait_for_external_change("cut", is_cut, stage).await?;
+            }
+        }
+        self.links.cut_directions.extend(directions);
         Ok(())
     }
 
-    pub(super) async fn heal_links(&mut self, selection: &LinkSelection) -> Result<()> {
+    pub(super) async fn heal_links(
+        &mut self,
+        selection: &LinkSelection,
+        stage: &Stage,
+    ) -> Result<()> {
         let LinkSelection { between, one_way } = selection;
         // A cut in either direction buffers the transfers of both.
         let mut affected = list_directions(&self.context.scenario, between.as_ref(), false);
         affected.retain(|&(source, destination)| self.links.is_cut(source, destination));
         let wan_bytes = self.count_wan_bytes().await?;
-        self.drains.note_heal(&self.monitor.get_sample(), &affected, wan_bytes);
-        self.get_controller().heal(to_names(between), *one_way).await?;
-        for direction in list_directions(&self.context.scenario, between.as_ref(), *one_way) {
-            self.links.cut_directions.remove(&direction);
+        let mut healed = list_directions(&self.context.scenario, between.as_ref(), *one_way);
+        healed.retain(|direction| self.links.cut_directions.remove(direction));
+        let mut sample = self.monitor.get_sample();
+        match &self.controller {
+            Some(controller) => controller.heal(to_names(between), *one_way).await?,
+            None if healed.is_empty() => {}
+            None => {
+                let is_healed = |sample: &Sample| {
+                    healed.iter().any(|&direction| get_reception(sample, direction) == Some(true))
+                };
+                sample.time = self.wait_for_external_change("heal", is_healed, stage).await?;
+            }
         }
+        self.drains.note_heal(&sample, &affected, wan_bytes);
         Ok(())
+    }
+
+    /// Asks for `action` to be performed from outside, and returns when `is_done` first held.
+    async fn wait_for_external_change(
+        &self,
+        action: &str,
+        is_done: impl Fn(&Sample) -> bool,
+        stage: &Stage,
+    ) -> Result<Timestamp> {
+        stage.print_result(&format!("this cluster has no relay: {action} the links now"));
+        let deadline = Instant::now() + EXTERNAL_CHANGE_TIMEOUT;
+        loop {
+            let sample = self.monitor.get_sample();
+            if is_done(&sample) {
+                let now = jiff::Timestamp::now();
+                stage.print_result(&format!("the regions reported the {action} at {now:.3}"));
+                return Ok(sample.time);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the regions reported no {action} within {EXTERNAL_CHANGE_TIMEOUT:?}"
+            );
+            sleep(EXTERNAL_POLL_INTERVAL).await;
+        }
     }
 
     pub(super) async fn change_link(
@@ -161,6 +217,11 @@ impl Runner {
             .map(|link| link.statistics.forwarded_bytes)
             .sum())
     }
+}
+
+/// Returns whether the destination of a direction hears its source, if its leader has said so.
+fn get_reception(sample: &Sample, (source, destination): Direction) -> Option<bool> {
+    sample.links[destination][source].is_receiving
 }
 
 fn to_names(between: &Option<[String; 2]>) -> Option<[&str; 2]> {

@@ -67,8 +67,8 @@ impl Runner {
             }
             Action::SetLoad { region, changes } => self.change_load(region.as_deref(), changes),
             Action::SetLink { between, changes } => self.change_link(between, changes).await,
-            Action::Cut(selection) => self.cut_links(selection).await,
-            Action::Heal(selection) => self.heal_links(selection).await,
+            Action::Cut(selection) => self.cut_links(selection, stage).await,
+            Action::Heal(selection) => self.heal_links(selection, stage).await,
             Action::Oscillate(oscillation) => {
                 self.start_oscillation(oscillation);
                 Ok(())

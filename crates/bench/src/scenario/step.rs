@@ -248,12 +248,14 @@ impl Step {
 }
 
 impl Action {
-    /// Returns whether the action changes a link or a process, which needs a local cluster.
-    pub(crate) fn is_fault(&self) -> bool {
+    /// Returns whether only the supervisor of a local cluster can perform the action.
+    pub(crate) fn needs_supervisor(&self) -> bool {
         !matches!(
             self,
             Self::Run { .. }
                 | Self::SetLoad { .. }
+                | Self::Cut(_)
+                | Self::Heal(_)
                 | Self::Backlog { .. }
                 | Self::Drain { .. }
                 | Self::Audit(_)
