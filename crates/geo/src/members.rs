@@ -31,6 +31,8 @@ pub(crate) struct MemberCursor {
 #[derive(Clone, Default)]
 struct Session {
     next_cursor_ms: u64,
+    /// The number of the peer's own latest set, by its last cursors.
+    peer_number: Option<u32>,
     /// For each region, the numbers of the sets that may still be sent. Empty before a cursor.
     unsent: Vec<std::ops::Range<usize>>,
 }
@@ -56,11 +58,14 @@ impl MemberExchange {
         self.sessions[peer.index()] = None;
     }
 
-    /// Returns whether `peer`'s cursors have arrived, which are its first message in a session.
-    /// Anything earlier was meant for the previous session: a head may then lack its sets, and a
+    /// Returns whether `peer`'s cursors have arrived, and its own sets up to them.
+    ///
+    /// A gateway can send into a session before it knows of it, and then assumes that the sets which
+    /// it sent into the previous one have arrived. Until this holds, a head may lack its sets, and a
     /// status would start heads without them.
-    pub fn has_cursors(&self, peer: RegionId) -> bool {
-        self.sessions[peer.index()].as_ref().is_some_and(|session| !session.unsent.is_empty())
+    pub fn is_synchronized(&self, peer: RegionId) -> bool {
+        let number = self.sessions[peer.index()].as_ref().and_then(|session| session.peer_number);
+        number.is_some_and(|it| it <= self.genesis.get_member_history().get_latest(peer).number)
     }
 
     /// Takes this region's own sets, once its chain has recorded them.
@@ -110,6 +115,7 @@ impl MemberExchange {
     ) {
         let Some(session) = &mut self.sessions[from.index()] else { return };
         let history = self.genesis.get_member_history();
+        session.peer_number = cursors.get(from.index()).map(|cursor| cursor.number);
         let regions = self.genesis.region_ids().zip(cursors);
         session.unsent = regions.map(|(region, it)| it.list_missing(&history, region)).collect();
         self.send_sets(outputs);
