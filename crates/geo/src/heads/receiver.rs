@@ -295,10 +295,15 @@ impl HeadReceiver {
         self.recorded.iter().for_each(|recorded| cut.raise(recorded));
         for certified in dependencies {
             let region = certified.head.region;
-            if region == self.region || region == head.region || !self.admit_relayed(certified) {
+            if region == self.region || region == head.region {
                 return false;
             }
-            cut.raise(certified);
+            if self.admit_relayed(certified) {
+                cut.raise(certified);
+            } else if region.index() >= self.origins.len() || !self.alarms.is_stopped(region) {
+                // Only a stopped region can have signed with keys of another fork of its members.
+                return false;
+            }
         }
         let is_closed = self.check_closure(view, dependent, &cut);
         if is_closed {

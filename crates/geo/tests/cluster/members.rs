@@ -70,3 +70,39 @@ fn two_successors_raise_a_fork_alarm_in_every_region() {
     assert!(matches!(alarm.proof, Some(AlarmProof::MemberSets(_))), "{alarm:?}");
     assert_eq!(alarm.verify(&cluster.regions[0].config.genesis), Ok(()));
 }
+
+/// Makes `destination`, which alone is connected, credit a hold under the key with `key_byte`.
+fn deliver_with_new_key(cluster: &mut Cluster, destination: usize, key_byte: u8) {
+    let key = SigningKey::from_bytes(&[key_byte; 32]);
+    let signer = Signer { key, ..Signer::clone(&cluster.regions[ORIGIN].config.signer) };
+    let enrollment = Box::new(Enrollment::new(&signer, None));
+    cluster.network.cut_links(|_, _| true);
+    change_members(cluster, MemberChange::RotateKey(enrollment));
+    cluster.regions[ORIGIN].config.signer = Arc::new(signer);
+    cluster.run_for(500);
+    cluster.network.isolate_region(1 - destination);
+    cluster.submit_transfer(ORIGIN, destination);
+    cluster.run_until(20_000, |it| it.regions[destination].view.peers[ORIGIN].decided_count == 1);
+}
+
+#[test]
+fn honest_regions_keep_settling_after_they_accepted_different_keys() {
+    let mut cluster = Cluster::start();
+    cluster.allow_divergent_checkpoints();
+    cluster.exclude_region(ORIGIN);
+    let region = &cluster.regions[ORIGIN];
+    let (height, signer) = (region.view.height, region.config.signer.clone());
+    deliver_with_new_key(&mut cluster, 0, 101);
+    cluster.network.cut_links(|_, _| true);
+    cluster.regions[ORIGIN].config.signer = signer;
+    cluster.restore_region(ORIGIN, height);
+    deliver_with_new_key(&mut cluster, 1, 102);
+    cluster.network.heal_links();
+    cluster.submit_transfer(0, 1);
+    cluster.submit_transfer(1, 0);
+    cluster.run_until(60_000, |cluster| {
+        let is_stopped = |it: usize| cluster.regions[it].view.peers[ORIGIN].alarm.is_some();
+        let is_settled = |it: usize| cluster.regions[it].view.peers[1 - it].resolved_count == 1;
+        (0..2).all(|region| is_stopped(region) && is_settled(region))
+    });
+}
