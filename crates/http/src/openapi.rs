@@ -2,7 +2,10 @@
 
 use utoipa::{
     Modify, OpenApi,
-    openapi::{self, Content, Ref, ResponseBuilder, security::SecurityScheme},
+    openapi::{
+        self, Content, KnownFormat, Ref, RefOr, ResponseBuilder, Schema, SchemaFormat,
+        path::Parameter, security::SecurityScheme,
+    },
 };
 use zledger_api as api;
 
@@ -88,7 +91,18 @@ impl Modify for CommonParts {
         for item in description.paths.paths.values_mut() {
             for operation in item.get.iter_mut().chain(&mut item.post) {
                 operation.responses.responses.insert("default".into(), problem.clone().into());
+                operation.parameters.iter_mut().flatten().for_each(describe_unsigned_parameter);
             }
         }
+    }
+}
+
+/// utoipa describes a `u64` as `int64`, although the server accepts its whole range.
+fn describe_unsigned_parameter(parameter: &mut RefOr<Parameter>) {
+    if let RefOr::T(Parameter { schema: Some(RefOr::T(Schema::Object(schema))), .. }) = parameter
+        && schema.format == Some(SchemaFormat::KnownFormat(KnownFormat::Int64))
+    {
+        schema.format = Some(SchemaFormat::Custom("uint64".into()));
+        schema.maximum.get_or_insert(u64::MAX.into());
     }
 }

@@ -17,6 +17,8 @@ CREDENTIALS = ("bank-1", "treasury", "operator", "auditor")
 SEED = os.environ.get("ZLEDGER_SCHEMATHESIS_SEED", "1")
 EXAMPLE_COUNT = os.environ.get("ZLEDGER_SCHEMATHESIS_EXAMPLES", "15")
 TIMEOUT_SECONDS = 900
+# The statuses with which the API refuses a request. A list with too many items gets 413.
+CONFIGURATION = "checks.negative_data_rejection.expected-statuses = [400, 403, 404, 405, 413]"
 
 Run = Future[subprocess.CompletedProcess[str]]
 
@@ -40,6 +42,7 @@ def run_schemathesis(cluster: LocalCluster, credential: str) -> subprocess.Compl
         # Its commands would pause the drain, revoke credentials or remove replicas.
         arguments.append("--exclude-path=/v1/admin/commands")
     with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "schemathesis.toml").write_text(CONFIGURATION)
         return subprocess.run(
             [Path(sys.executable).with_name("schemathesis"), "run", *arguments],
             cwd=directory,
