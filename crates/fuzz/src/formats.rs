@@ -1,7 +1,6 @@
 //! Targets for the canonical encodings, and for the state machine that consumes them.
 
 use std::fmt::Debug;
-use std::io;
 use std::sync::{Arc, LazyLock};
 
 use serde::de::DeserializeOwned;
@@ -38,19 +37,19 @@ pub fn execute_blocks((selector, edits): (u8, Edits)) {
         |_, execution, _| assert!(execution.seal.is_none_or(|seal| seal.head.is_valid(2))),
     );
     // Writing a snapshot compares the balances with the totals.
-    ledger.create_snapshot().for_each(drop);
+    ledger.create_snapshot().encode_chunks(0);
 }
 
 pub fn load_state_snapshot((selector, edits): (u8, Edits)) {
     static CHUNKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
-        replay_blocks(|_, bytes| bytes.to_vec(), |_, _, _| {}).create_snapshot().collect()
+        replay_blocks(|_, bytes| bytes.to_vec(), |_, _, _| {}).create_snapshot().encode_chunks(0)
     });
     let mut chunks = CHUNKS.clone();
     let index = usize::from(selector) % chunks.len();
     chunks[index] = edits.apply(&chunks[index]);
-    let mut chunks = chunks.into_iter();
-    let read_chunk = || chunks.next().ok_or(io::ErrorKind::UnexpectedEof.into());
-    if let Ok(ledger) = Ledger::load_snapshot(FIXTURE.genesis.clone(), read_chunk) {
+    if let Ok(ledger) =
+        Ledger::load_snapshot(FIXTURE.genesis.clone(), chunks.into_iter().map(Ok), None)
+    {
         ledger.get_view();
     }
 }

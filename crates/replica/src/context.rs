@@ -40,6 +40,12 @@ pub(crate) struct Context {
     pub executed_head: Mutex<Option<Head>>,
     /// The highest head that this replica certified as a leader.
     pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
+    /// Whether there has been no request or delivery for about a second.
+    pub is_idle: AtomicBool,
+    /// About how many accounts the latest delta snapshot has.
+    pub delta_row_count: AtomicU64,
+    /// Whether a snapshot is due, but waits for a burst of work or the previous snapshot to end.
+    pub is_snapshot_postponed: AtomicBool,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     pub is_updating_mirror: AtomicBool,

@@ -13,10 +13,8 @@ use zledger_types::{Block, Command, Control, LinkMode, RegionView};
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
 use crate::node::TICK_US;
+use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
-
-/// While a link reconciles, a snapshot waits until it is overdue by this factor.
-const MAX_SNAPSHOT_DELAY_FACTOR: u64 = 3;
 
 /// A read of the state, which runs between two blocks.
 pub type Query = Box<dyn FnOnce(&Ledger) + Send>;
@@ -47,8 +45,7 @@ pub struct Executor {
     /// The inputs that wait for the id index to flush. The node's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
-    /// The work that a restart would repeat, in units of one transfer.
-    weight_since_snapshot: u64,
+    schedule: SnapshotSchedule,
 }
 
 impl Executor {
@@ -61,7 +58,7 @@ impl Executor {
             scan_requests: Vec::new(),
             deferred: VecDeque::new(),
             large_queries: VecDeque::new(),
-            weight_since_snapshot: 0,
+            schedule: SnapshotSchedule::default(),
         }
     }
 
@@ -75,7 +72,7 @@ impl Executor {
             || !block.commands.is_empty()
             || self.ledger.administration().changed_height == entry.index;
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
-        self.weight_since_snapshot += block.get_weight() as u64;
+        self.record_work(&block, ports);
         let history = &self.context.history;
         let status = *self.context.consensus_status.lock();
         history.append(block, header_hash, &checkpoints, status.durable_index)?;
@@ -89,6 +86,20 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    fn record_work(&mut self, executed: &ExecutedBlock, ports: &impl Ports) {
+        let Block { requests, commands, is_sealed, .. } = &executed.block;
+        let is_delivery = |command| !matches!(command, &Command::Control(_));
+        let has_writes = !requests.is_empty() || commands.iter().any(is_delivery);
+        let was_idle = self.schedule.is_idle();
+        self.schedule.record_block(executed.get_weight() as u64, has_writes);
+        if *is_sealed {
+            self.schedule.record_seal(ports.now().monotonic_us);
+        }
+        if self.schedule.is_idle() != was_idle {
+            self.context.is_idle.store(!was_idle, Ordering::Relaxed);
+        }
     }
 
     fn clear_recorded_attestation(&self, block: &Block) -> io::Result<()> {
@@ -115,28 +126,35 @@ impl Executor {
                 accounts,
             }));
         }
-        if self.is_snapshot_due(&view)
-            && !self.context.is_writing_snapshot.swap(true, Ordering::Relaxed)
-        {
-            self.weight_since_snapshot = 0;
-            self.context.health.needs_snapshot.store(false, Ordering::Relaxed);
-            ports.send(SnapshotJob::capture(&mut self.ledger, &self.context.history, term));
-        }
+        self.capture_snapshot_if_due(&view, term, ports);
     }
 
-    /// The interval differs between replicas, so that they do not all write at once.
-    fn is_snapshot_due(&self, view: &RegionView) -> bool {
-        let base = self.context.settings.snapshot_interval + self.ledger.account_count() as u64 / 2;
-        let members = &view.membership.get_current().members;
-        let rank = members.range(..self.context.replica()).count();
-        let stagger = base * rank as u64 / members.len() as u64;
-        let is_draining = view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling);
-        let factor = if is_draining { MAX_SNAPSHOT_DELAY_FACTOR } else { 1 };
-        let health = &self.context.health;
-        let is_due = self.weight_since_snapshot >= factor * base + stagger
-            || health.needs_snapshot.load(Ordering::Relaxed);
+    fn capture_snapshot_if_due(&mut self, view: &RegionView, term: u64, ports: &impl Ports) {
+        let Context { health, history, is_writing_snapshot, .. } = &*self.context;
+        let mut urgency = self.schedule.get_urgency(self.get_snapshot_conditions(view));
         // A snapshot needs its space before the previous one is removed.
-        is_due && !health.is_low_on_space()
+        if (urgency == Urgency::Due || health.needs_snapshot.load(Ordering::Relaxed))
+            && !health.is_low_on_space()
+            && !is_writing_snapshot.swap(true, Ordering::Relaxed)
+        {
+            self.schedule.record_snapshot();
+            urgency = Urgency::NotDue;
+            let needs_base = health.needs_snapshot.swap(false, Ordering::Relaxed);
+            ports.send(SnapshotJob::capture(&mut self.ledger, history, term, needs_base));
+        }
+        let is_postponed = urgency != Urgency::NotDue && !health.is_low_on_space();
+        self.context.is_snapshot_postponed.store(is_postponed, Ordering::Relaxed);
+    }
+
+    fn get_snapshot_conditions(&self, view: &RegionView) -> Conditions {
+        let members = &view.membership.get_current().members;
+        Conditions {
+            interval: self.context.settings.snapshot_interval,
+            account_count: self.ledger.account_count() as u64,
+            delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
+            rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
+            is_draining: view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling),
+        }
     }
 
     /// Handles the deferred inputs, unless the id index has no room for more keys.

@@ -1,47 +1,28 @@
 //! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
 //! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
-//! When it has no such work, it runs the scrub.
+//! A snapshot goes first, since it bounds the time of a restart. When there is no such work, the
+//! actor runs the scrub.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_state::{Ledger, Snapshot};
-use zledger_storage::{Disk, IndexMaintainer, SnapshotWriter};
+use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::LinkMode;
-use zledger_types::encoding::Format;
 
 use crate::activity::ActivityMaintainer;
 use crate::context::Context;
-use crate::history::{History, SnapshotLayout};
 use crate::scrub::Scrub;
-use crate::{Actor, Ports};
+use crate::snapshots::PendingSnapshot;
+use crate::{Actor, Ports, SnapshotJob};
 
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
-
-/// A captured state that is not yet stored.
-pub struct SnapshotJob {
-    height: u64,
-    layout: SnapshotLayout,
-    chunks: Box<Snapshot>,
-    /// For each region, the first hold parcel that a restart from this snapshot reads.
-    first_unresolved_parcels: Vec<u64>,
-}
-
-impl SnapshotJob {
-    /// `term` is that of the last executed entry.
-    pub(crate) fn capture(ledger: &mut Ledger, history: &History, term: u64) -> Self {
-        history.index.request_flush(ledger.height());
-        Self {
-            height: ledger.height(),
-            layout: SnapshotLayout { term, lengths: history.files.get_lengths() },
-            chunks: Box::new(ledger.create_snapshot()),
-            first_unresolved_parcels: ledger.get_first_unresolved_parcels(),
-        }
-    }
-}
+/// While a snapshot is written, the merges of the id index get one of this many steps.
+const STEPS_PER_MERGE_STEP: u64 = 8;
+/// The multiple of the budget that an idle replica uses, since no client waits for its disk.
+const IDLE_BUDGET_FACTOR: u64 = 16;
 
 /// The background actor.
 pub struct Maintenance {
@@ -49,46 +30,60 @@ pub struct Maintenance {
     disk: Arc<dyn Disk>,
     index: IndexMaintainer,
     activity: ActivityMaintainer,
-    snapshot: Option<(SnapshotJob, SnapshotWriter)>,
-    /// Whether `snapshot` has written all its chunks.
-    is_snapshot_written: bool,
+    snapshot: Option<PendingSnapshot>,
+    /// The height of the stored base snapshot, or 0.
+    base_height: u64,
+    step_count: u64,
     next_file_sync_us: u64,
     scrub: Scrub,
     next_scrub_us: u64,
 }
 
 impl Maintenance {
-    pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>) -> Self {
+    pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>, base_height: u64) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
-            scrub: Scrub::new(&*disk, context.history.get_height() > 0),
+            scrub: Scrub::new(&*disk, context.history.get_height()),
             next_scrub_us: 0,
             context,
             disk,
             index,
             activity: ActivityMaintainer::default(),
             snapshot: None,
-            is_snapshot_written: false,
+            base_height,
+            step_count: 0,
             next_file_sync_us: 0,
         }
     }
 
     /// Returns the number of bytes written.
     fn step_id_index(&mut self) -> io::Result<u64> {
+        self.step_count += 1;
+        let index = &self.context.history.index;
+        if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
+            && !index.is_backlogged()
+            && !self.step_count.is_multiple_of(STEPS_PER_MERGE_STEP)
+        {
+            return Ok(0);
+        }
         let has_work = self.index.run_step()?;
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
         Ok(if has_work { step_bytes } else { 0 })
     }
 
-    /// Returns the cost in bytes. The activity index yields to a replay, and to the id index, which
-    /// execution waits for.
+    /// Returns the cost in bytes. The activity index yields to a replay, to a snapshot, and to the
+    /// id index, which execution waits for.
     fn step_indexes(&mut self) -> io::Result<u64> {
         let Context { history, health, .. } = &*self.context;
-        let is_paused =
-            self.is_draining() || history.index.is_backlogged() || health.is_low_on_space();
+        let is_paused = self.is_draining()
+            || self.snapshot.is_some()
+            || history.index.is_backlogged()
+            || health.is_low_on_space();
         let cost =
             self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
-        self.context.is_maintaining_index.store(cost > 0, Ordering::Relaxed);
+        self.context
+            .is_maintaining_index
+            .store(cost > 0 || self.snapshot.is_some(), Ordering::Relaxed);
         Ok(cost)
     }
 
@@ -99,29 +94,20 @@ impl Maintenance {
 
     /// Returns the number of bytes written.
     fn step_snapshot(&mut self) -> io::Result<u64> {
-        let Some((job, writer)) = &mut self.snapshot else { return Ok(0) };
-        if !self.is_snapshot_written
-            && let Some(chunk) = job.chunks.next()
-        {
-            writer.write_chunk(&chunk)?;
-            return Ok(chunk.len() as u64);
-        }
-        self.is_snapshot_written = true;
-        // A restart resumes from the snapshot, so everything that it refers to must be durable.
-        let history = &self.context.history;
-        if history.index.get_durable_height() >= job.height
-            && history.is_durable(job.height, job.layout.term)?
-        {
-            let (job, writer) = self.snapshot.take().expect("matched above");
-            history.files.sync()?;
-            history.files.activity.sync()?;
-            writer.finish()?;
-            history.files.discard_resolved_holds(&job.first_unresolved_parcels)?;
-            self.scrub.has_snapshot = true;
-            tracing::info!(job.height, "wrote a snapshot");
+        let Some(snapshot) = &mut self.snapshot else { return Ok(0) };
+        let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
+        if snapshot.can_publish(history)? {
+            self.scrub.snapshot_height = snapshot.height();
+            self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
             self.context.is_writing_snapshot.store(false, Ordering::Relaxed);
         }
-        Ok(0)
+        Ok(byte_count)
+    }
+
+    fn get_bytes_per_second(&self) -> u64 {
+        let is_idle = self.context.is_idle.load(Ordering::Relaxed);
+        let factor = if is_idle { IDLE_BUDGET_FACTOR } else { 1 };
+        factor * self.context.settings.background_bytes_per_second
     }
 
     /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
@@ -145,9 +131,8 @@ impl Actor for Maintenance {
     type Input = SnapshotJob;
 
     fn handle(&mut self, job: SnapshotJob, _ports: &impl Ports) -> io::Result<()> {
-        let mut writer = SnapshotWriter::create(self.disk.clone(), job.height)?;
-        writer.write_chunk(&job.layout.encode())?;
-        (self.snapshot, self.is_snapshot_written) = (Some((job, writer)), false);
+        let disk = self.disk.clone();
+        self.snapshot = Some(PendingSnapshot::start(job, self.base_height, &self.context, disk)?);
         Ok(())
     }
 
@@ -162,9 +147,7 @@ impl Actor for Maintenance {
             0 => self.step_scrub(start_us)?,
             // Memtables would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
-            byte_count => {
-                byte_count * 1_000_000 / self.context.settings.background_bytes_per_second
-            }
+            byte_count => byte_count * 1_000_000 / self.get_bytes_per_second(),
         };
         Ok(Some(start_us + delay_us))
     }

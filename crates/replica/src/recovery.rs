@@ -8,14 +8,13 @@ use std::sync::Arc;
 
 use zledger_consensus::{Consensus, DiskOrigin, LogSource, Recovered, RejoinConfig, Trust};
 use zledger_state::Ledger;
-use zledger_storage::{
-    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, SnapshotReader,
-};
+use zledger_storage::{Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage};
 use zledger_types::Quarantine;
 use zledger_types::encoding::Format;
 
 use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
 use crate::node::{StoredMarker, TICK_US};
+use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
 
 /// Why a replica takes no part in its region until it is opened again.
@@ -30,6 +29,8 @@ pub(crate) struct StoredState {
     pub writer: LogWriter,
     pub log: LogReader,
     pub ledger: Ledger,
+    /// The height of the base snapshot that `ledger` was loaded from, or 0.
+    pub base_height: u64,
     pub files: Files,
     pub index: Index,
     pub consensus: Consensus<LogReader>,
@@ -112,7 +113,8 @@ fn open_state(
     // An unfinished snapshot is useless, and may be what filled the disk.
     remove_files(&*disk, |name| name == "snapshot.tmp")?;
     let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
-    let (ledger, files, index) = load_derived(config, &disk, &log)?;
+    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
+        load_derived(config, &disk, &log)?;
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
@@ -120,7 +122,7 @@ fn open_state(
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
     let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())?;
-    Ok(StoredState { disk, writer, log, ledger, files, index, consensus })
+    Ok(StoredState { disk, writer, log, ledger, base_height, files, index, consensus })
 }
 
 /// An unreadable marker proves nothing, which is the same as having none.
@@ -153,17 +155,14 @@ fn load_derived(
     config: &ReplicaConfig,
     disk: &Arc<dyn Disk>,
     log: &LogReader,
-) -> io::Result<(Ledger, Files, Index)> {
+) -> io::Result<(LoadedSnapshot, Files, Index)> {
     let genesis = &config.genesis;
-    let (layout, ledger) = match SnapshotReader::open_latest(disk.clone())? {
-        None => (SnapshotLayout::default(), Ledger::new(genesis.clone(), config.signer.region)),
-        Some(mut reader) => {
-            let mut read_chunk = || reader.read_chunk()?.ok_or(io::ErrorKind::UnexpectedEof.into());
-            let layout =
-                read_chunk().and_then(|chunk| io::Result::Ok(SnapshotLayout::decode(&chunk)?))?;
-            (layout, Ledger::load_snapshot(genesis.clone(), read_chunk)?)
-        }
-    };
+    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| LoadedSnapshot {
+        ledger: Ledger::new(genesis.clone(), config.signer.region),
+        layout: SnapshotLayout::default(),
+        base_height: 0,
+    });
+    let LoadedSnapshot { ledger, layout, .. } = &snapshot;
     let index = Index::open(disk.clone(), INDEX_NAME, config.settings.index)?;
     let (height, index_height) = (ledger.height(), index.get_durable_height());
     let (last_index, term) = (log.get_last_index(), layout.term);
@@ -176,7 +175,7 @@ fn load_derived(
     }
     let files = Files::open(disk, genesis.regions().len(), &layout.lengths)?;
     files.discard_resolved_holds(&ledger.get_first_unresolved_parcels())?;
-    Ok((ledger, files, index))
+    Ok((snapshot, files, index))
 }
 
 /// The flag makes a start after a crash remove the rest.

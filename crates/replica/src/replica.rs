@@ -62,7 +62,7 @@ impl<P: Ports> Replica<P> {
     pub fn open(config: ReplicaConfig, ports: P) -> io::Result<Self> {
         let health = Arc::new(Health::open(&config)?);
         let (state, suspension) = recover_state(&config, &health)?;
-        let StoredState { disk, writer, log, ledger, files, index, consensus } = state;
+        let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
         let (identity, replica_count) = (health.get_identity(), config.get_replica_count());
         let (suspension_reason, repair) = match suspension {
             None => (None, None),
@@ -102,6 +102,9 @@ impl<P: Ports> Replica<P> {
             round_trips_ms: Mutex::default(),
             executed_head: Mutex::default(),
             certified_head: Mutex::default(),
+            is_idle: false.into(),
+            delta_row_count: 0.into(),
+            is_snapshot_postponed: false.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
             is_updating_mirror: false.into(),
@@ -114,7 +117,7 @@ impl<P: Ports> Replica<P> {
             gateway: GatewayHost::new(context.clone(), incarnation),
             mirror: MirrorHost::new(context.clone(), mirror),
             calls: CallHost::new(context.clone(), incarnation, repair),
-            maintenance: Maintenance::new(context.clone(), disk),
+            maintenance: Maintenance::new(context.clone(), disk, base_height),
             service: Service::new(context, ports),
             health,
         })

@@ -52,7 +52,8 @@ enum Stage {
         end_index: u64,
     },
     Index(ScrubCursor),
-    Snapshot(#[serde(skip)] Option<SnapshotReader>),
+    /// The snapshots that remain, once they are opened.
+    Snapshot(#[serde(skip)] Option<Vec<SnapshotReader>>),
     Mirror(MirrorCursor),
     Headers,
 }
@@ -74,11 +75,12 @@ pub(crate) struct Scrub {
     /// The bytes verified in this pass and process, and their count when the position was stored.
     verified_bytes: u64,
     stored_at_bytes: u64,
-    pub has_snapshot: bool,
+    /// The height of the latest snapshot, or 0 if there is no intact one.
+    pub snapshot_height: u64,
 }
 
 impl Scrub {
-    pub fn new(disk: &dyn Disk, has_snapshot: bool) -> Self {
+    pub fn new(disk: &dyn Disk, snapshot_height: u64) -> Self {
         let position = load_position(disk);
         let is_resumed = position.is_some();
         let stage = match position {
@@ -92,7 +94,7 @@ impl Scrub {
             is_resumed,
             verified_bytes: 0,
             stored_at_bytes: 0,
-            has_snapshot,
+            snapshot_height,
         }
     }
 
@@ -194,16 +196,18 @@ impl Scrub {
             }
             Stage::Items { .. } => Ok(None),
             Stage::Index(cursor) => history.index.verify_next(cursor),
-            Stage::Snapshot(_) if !self.has_snapshot => Ok(None),
-            Stage::Snapshot(reader) => match verify_next_chunk(reader, disk) {
-                // The state in memory is intact, so a new snapshot replaces a whole rebuild.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    self.has_snapshot = false;
-                    context.health.needs_snapshot.store(true, Ordering::Relaxed);
-                    context.health.count_damage(error.to_string()).map(|()| None)
+            Stage::Snapshot(_) if self.snapshot_height == 0 => Ok(None),
+            Stage::Snapshot(readers) => {
+                match verify_next_chunk(readers, self.snapshot_height, disk) {
+                    // The state in memory is intact, so a new snapshot replaces a whole rebuild.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        self.snapshot_height = 0;
+                        context.health.needs_snapshot.store(true, Ordering::Relaxed);
+                        context.health.count_damage(error.to_string()).map(|()| None)
+                    }
+                    result => result,
                 }
-                result => result,
-            },
+            }
             Stage::Mirror(cursor) => match context.mirror.verify_next(cursor) {
                 // The mirror discards and rebuilds the layer by itself.
                 Err(error) => context.health.count_damage(error.to_string()).map(|()| None),
@@ -265,14 +269,29 @@ fn verify_items(context: &Context, index: u64) -> io::Result<u64> {
 }
 
 fn verify_next_chunk(
-    reader: &mut Option<SnapshotReader>,
+    readers: &mut Option<Vec<SnapshotReader>>,
+    snapshot_height: u64,
     disk: &Arc<dyn Disk>,
 ) -> io::Result<Option<u64>> {
-    let reader = match reader {
-        Some(reader) => reader,
-        None => reader.insert(SnapshotReader::open_latest(disk.clone())?.ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidData, "the snapshot is missing")
-        })?),
+    let readers = match readers {
+        Some(readers) => readers,
+        None => readers.insert(open_snapshots(snapshot_height, disk)?),
     };
-    Ok(reader.read_chunk()?.map(|chunk| chunk.len() as u64))
+    while let Some(reader) = readers.last_mut() {
+        if let Some(chunk) = reader.read_chunk()? {
+            return Ok(Some(chunk.len() as u64));
+        }
+        readers.pop();
+    }
+    Ok(None)
+}
+
+/// Opens the latest snapshot, which must have `height`, and its base.
+fn open_snapshots(height: u64, disk: &Arc<dyn Disk>) -> io::Result<Vec<SnapshotReader>> {
+    let latest = SnapshotReader::open_latest(disk.clone())?.filter(|it| it.height() == height);
+    let latest = latest.ok_or_else(|| {
+        let message = format!("the snapshot at height {height} is missing");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })?;
+    Ok(latest.open_base(&**disk)?.into_iter().chain([latest]).collect())
 }

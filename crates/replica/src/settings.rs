@@ -14,11 +14,12 @@ pub struct Settings {
     pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-    /// A snapshot follows this much work, plus half the account count, in units of one transfer.
+    /// The work between snapshots under a steady load, in units of one transfer. Half the number
+    /// of accounts in the last delta is added.
     pub snapshot_interval: u64,
     /// The total weight of the recent blocks that stay decoded in memory.
     pub block_cache_weight: usize,
-    /// The disk bandwidth of snapshots and index merges.
+    /// The disk bandwidth of snapshots and index merges under load.
     pub background_bytes_per_second: u64,
     /// The read bandwidth of the scrub. 0 turns it off.
     pub scrub_bytes_per_second: u64,
@@ -39,7 +40,7 @@ impl Default for Settings {
             link: LinkSettings::default(),
             mirror_holder_count: 3,
             tolerated_rollbacks: 1,
-            snapshot_interval: 4_000_000,
+            snapshot_interval: 2_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 8 << 20,
             scrub_bytes_per_second: 2 << 20,

@@ -35,7 +35,10 @@ fn main() {
         source.execute(Block { requests, ..Block::default() });
     }
     source.seal();
-    println!("snapshot summary: {} bytes", source.ledger.create_snapshot().next().unwrap().len());
+    println!(
+        "snapshot summary: {} bytes",
+        source.ledger.create_snapshot().encode_chunks(0)[0].len()
+    );
     time_report(&source);
 
     destination.record_head(&mut source);

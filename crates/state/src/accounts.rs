@@ -8,7 +8,9 @@ use zledger_types::{Account, AccountId, AccountStatus, Currency};
 use crate::index::{AccountIndex, RowIndex};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
-const PAGE_SIZE: usize = 1024;
+pub(crate) const PAGE_SIZE: usize = 1024;
+/// A scan keeps a copy of at most this many changed rows instead of their page.
+const MAX_COMPACTED_ROWS: usize = PAGE_SIZE / 3;
 
 const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
@@ -30,13 +32,8 @@ pub(crate) struct Row {
 
 impl Row {
     pub fn new(id: AccountId, attributes: u16, changed_height: u64) -> Self {
-        let packed = changed_height << ATTRIBUTE_BITS | u64::from(attributes);
+        let packed = changed_height << ATTRIBUTE_BITS | u64::from(attributes) & ATTRIBUTE_MASK;
         Self { id, available: 0, held: 0, packed }
-    }
-
-    /// Returns whether `attributes` contains the code of a currency.
-    pub fn are_attributes_valid(attributes: u16) -> bool {
-        Currency::try_from(attributes & CURRENCY_MASK as u16).is_ok()
     }
 
     /// The currency and status. The attributes of an open account equal its currency's code.
@@ -48,8 +45,12 @@ impl Row {
         self.packed >> ATTRIBUTE_BITS
     }
 
+    pub fn currency_code(&self) -> u16 {
+        (self.packed & CURRENCY_MASK) as u16
+    }
+
     pub fn currency(&self) -> Currency {
-        Currency::try_from((self.packed & CURRENCY_MASK) as u16).expect("stored from a currency")
+        Currency::try_from(self.currency_code()).expect("stored from a currency")
     }
 
     pub fn status(&self) -> AccountStatus {
@@ -124,12 +125,13 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
-    /// Returns an empty table, with room in the index for `capacity` accounts.
-    pub fn new(sealed_height: u64, capacity: usize) -> Self {
+    /// Returns the table with the rows of `pages`, all but the last of which are full.
+    pub fn from_pages(sealed_height: u64, pages: Vec<Vec<Row>>) -> Self {
+        let row_count = pages.iter().map(Vec::len).sum();
         Self {
-            pages: Vec::new(),
-            index: AccountIndex::with_capacity(capacity),
-            row_count: 0,
+            index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
+            pages: pages.into_iter().map(Page::Owned).collect(),
+            row_count,
             height: sealed_height,
             sealed_height,
             changed: Vec::new(),
@@ -176,20 +178,15 @@ impl Accounts {
 
     /// Adds an open, empty account. `id` must be new.
     pub fn open(&mut self, id: AccountId, currency: Currency) {
-        let index = self.insert(Row::new(id, currency.into(), self.height));
-        self.changed.push(index);
-    }
-
-    /// Adds `row` without recording a change. Its id must be new.
-    pub fn insert(&mut self, row: Row) -> RowIndex {
+        let row = Row::new(id, currency.into(), self.height);
         let index = RowIndex(self.row_count.try_into().expect("fewer than 2^32 accounts"));
         if self.row_count.is_multiple_of(PAGE_SIZE) {
             self.pages.push(Page::Owned(Vec::with_capacity(PAGE_SIZE)));
         }
         self.pages[self.row_count / PAGE_SIZE].make_owned().push(row);
         self.row_count += 1;
-        self.index.insert(self.index.hash_id(row.id), index);
-        index
+        self.index.insert(self.index.hash_id(id), index);
+        self.changed.push(index);
     }
 
     /// Returns the accounts that changed since the previous seal.
@@ -208,17 +205,52 @@ impl Accounts {
 /// All accounts at one height, which another thread can read while execution continues.
 #[derive(Debug)]
 pub struct FrozenAccounts {
-    pages: Vec<Arc<Vec<Row>>>,
+    pub(crate) pages: Vec<Arc<Vec<Row>>>,
 }
 
 impl FrozenAccounts {
     /// Iterates, in opening order, over the accounts that changed after `height`.
+    ///
+    /// The first step copies those rows out of every page that has few of them, and releases the
+    /// page. A slow reader would otherwise make execution copy the whole table.
     pub fn into_changed_since(self, height: u64) -> impl Iterator<Item = Account> + Send {
-        self.into_rows().filter(move |row| row.changed_height() > height).map(Row::to_account)
+        let is_changed = move |row: &Row| row.changed_height() > height;
+        let compact_page = move |page: Arc<Vec<Row>>| {
+            let changed_count = page.iter().filter(|row| is_changed(row)).count();
+            if changed_count > MAX_COMPACTED_ROWS {
+                return page;
+            }
+            let mut rows = Vec::with_capacity(changed_count);
+            rows.extend(page.iter().copied().filter(is_changed));
+            Arc::new(rows)
+        };
+        std::iter::once(self.pages)
+            .flat_map(move |pages| Vec::from_iter(pages.into_iter().map(compact_page)))
+            .flat_map(|page| (0..page.len()).map(move |index| page[index]))
+            .filter(is_changed)
+            .map(Row::to_account)
     }
+}
 
-    /// Iterates over all rows, and releases each page after its last row.
-    pub(crate) fn into_rows(self) -> impl Iterator<Item = Row> + Send {
-        self.pages.into_iter().flat_map(|page| (0..page.len()).map(move |index| page[index]))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_releases_pages_with_few_changes_at_its_first_step() {
+        let mut accounts = Accounts::from_pages(0, Vec::new());
+        accounts.begin_block(1);
+        let currency = "EUR".parse().unwrap();
+        (0..3 * PAGE_SIZE as u64).for_each(|id| accounts.open(AccountId::from_bits(id), currency));
+        accounts.begin_block(2);
+        let changed = [5].into_iter().chain(1024..2048).chain([2100]);
+        changed.clone().for_each(|index| _ = accounts.modify(RowIndex(index)));
+        let frozen = accounts.freeze();
+        let pages = frozen.pages.clone();
+        let mut scan = frozen.into_changed_since(1).map(|it| it.id.to_bits() as u32).peekable();
+        scan.peek();
+        // The table and this test hold each page.
+        assert_eq!(Vec::from_iter(pages.iter().map(Arc::strong_count)), [2, 3, 2]);
+        assert!(scan.eq(changed));
     }
 }

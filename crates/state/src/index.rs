@@ -3,14 +3,21 @@
 //! A library hash table would serve single lookups as well. This one exists because it can touch
 //! the slots of many ids before any is needed, so that their cache misses overlap.
 
+use std::convert::Infallible;
 use std::hash::BuildHasher;
+use std::hint::black_box;
+use std::ops::Range;
 
 use zledger_types::AccountId;
+
+use crate::parallel::{choose_thread_count, map_in_parallel};
 
 /// The index grows one shard at a time, so that a rehash stalls execution only briefly.
 const SHARD_COUNT: usize = 1024;
 const MIN_SHARD_SLOTS: usize = 8;
 const EMPTY: u64 = u64::MAX;
+/// The number of inserts whose cache misses overlap while an index is built.
+const BUILD_BATCH_SIZE: usize = 256;
 
 /// The position of an account in opening order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +34,11 @@ impl IdHash {
 
     fn shard_index(self) -> usize {
         self.0 as usize % SHARD_COUNT
+    }
+
+    fn to_slot(self, row: RowIndex) -> u64 {
+        assert!(row.0 < u32::MAX, "a region has fewer than 2^32 - 1 accounts");
+        u64::from(self.fingerprint()) << 32 | u64::from(row.0)
     }
 }
 
@@ -45,6 +57,11 @@ impl Shard {
 
     fn get_home(&self, fingerprint: u32) -> usize {
         ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    /// Returns the first slot that a probe for `fingerprint` reads, without branching on it.
+    fn touch(&self, fingerprint: u32) -> u64 {
+        self.slots[self.get_home(fingerprint)]
     }
 
     /// Returns the position of the first slot from the home on that is empty or `is_match`.
@@ -73,9 +90,21 @@ pub(crate) struct AccountIndex {
 }
 
 impl AccountIndex {
-    pub fn with_capacity(capacity: usize) -> Self {
-        let shards = vec![Shard::new(capacity / SHARD_COUNT); SHARD_COUNT];
-        Self { shards, hasher: Default::default() }
+    /// Returns the index of the `row_count` distinct `ids`, which are in opening order. Each thread
+    /// reads all of them, and fills its own shards.
+    pub fn build(row_count: usize, ids: impl Iterator<Item = AccountId> + Clone + Sync) -> Self {
+        let empty = Self { shards: Vec::new(), hasher: Default::default() };
+        let thread_count = choose_thread_count(row_count as u64);
+        let get_bound = |part| part * SHARD_COUNT / thread_count;
+        let Ok(parts) = map_in_parallel(0..thread_count, thread_count, |part| {
+            let hashes = ids.clone().map(|id| empty.hash_id(id));
+            Ok::<_, Infallible>(build_shards(
+                get_bound(part)..get_bound(part + 1),
+                row_count,
+                hashes,
+            ))
+        });
+        Self { shards: parts.into_iter().flatten().collect(), ..empty }
     }
 
     pub fn hash_id(&self, id: AccountId) -> IdHash {
@@ -84,8 +113,7 @@ impl AccountIndex {
 
     /// Returns the first slot that a lookup of `hash` reads, without branching on it.
     pub fn touch(&self, hash: IdHash) -> u64 {
-        let shard = &self.shards[hash.shard_index()];
-        shard.slots[shard.get_home(hash.fingerprint())]
+        self.shards[hash.shard_index()].touch(hash.fingerprint())
     }
 
     /// Returns the first row with the fingerprint of `hash` that `is_match`.
@@ -98,10 +126,36 @@ impl AccountIndex {
     }
 
     pub fn insert(&mut self, hash: IdHash, row: RowIndex) {
-        assert!(row.0 < u32::MAX, "a region has fewer than 2^32 - 1 accounts");
-        let slot = u64::from(hash.fingerprint()) << 32 | u64::from(row.0);
-        self.shards[hash.shard_index()].insert(slot);
+        self.shards[hash.shard_index()].insert(hash.to_slot(row));
     }
+}
+
+/// Returns the shards in `range` of an index whose `row_count` rows have `hashes`.
+fn build_shards(
+    range: Range<usize>,
+    row_count: usize,
+    hashes: impl Iterator<Item = IdHash>,
+) -> Vec<Shard> {
+    let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
+    let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
+        let get_offset = |hash: IdHash| hash.shard_index() - range.start;
+        let slots =
+            batch.iter().map(|&(hash, _)| shards[get_offset(hash)].touch(hash.fingerprint()));
+        black_box(slots.fold(0, |sum, slot| sum ^ slot));
+        batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
+    };
+    let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);
+    hashes.enumerate().for_each(|(position, hash)| {
+        // A branch on the shard would be mispredicted.
+        batch[length] = (hash, RowIndex(position as u32));
+        length += usize::from(hash.shard_index().wrapping_sub(range.start) < range.len());
+        if length == BUILD_BATCH_SIZE {
+            insert_batch(&batch);
+            length = 0;
+        }
+    });
+    insert_batch(&batch[..length]);
+    shards
 }
 
 #[cfg(test)]
@@ -110,7 +164,7 @@ mod tests {
 
     #[test]
     fn equal_hashes_at_the_end_of_a_shard_stay_distinct_through_growth() {
-        let (mut index, hash) = (AccountIndex::with_capacity(0), IdHash(u64::MAX));
+        let (mut index, hash) = (AccountIndex::build(0, std::iter::empty()), IdHash(u64::MAX));
         for row in (0..200).map(RowIndex) {
             assert_eq!(index.find(hash, |found| found == row), None);
             index.insert(hash, row);

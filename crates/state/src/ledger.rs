@@ -77,7 +77,8 @@ impl Ledger {
             sealed_height: 0,
             accounts_height: 0,
         };
-        let books = Books { accounts: Accounts::new(0, 0), totals: BTreeMap::new() };
+        let books =
+            Books { accounts: Accounts::from_pages(0, Vec::new()), totals: BTreeMap::new() };
         Self { chain, books, relations: Relations::new(&genesis, region), genesis }
     }
 

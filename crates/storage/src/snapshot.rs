@@ -1,4 +1,6 @@
 //! Snapshots: sequences of checksummed chunks that are published atomically.
+//!
+//! A snapshot is complete, or a delta that needs one earlier, complete snapshot: its base.
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +26,7 @@ pub struct SnapshotWriter {
     disk: Arc<dyn Disk>,
     file: StoredFile,
     height: u64,
+    base_height: u64,
     /// File offset of `buffer`.
     offset: u64,
     buffer: Vec<u8>,
@@ -31,11 +34,16 @@ pub struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    /// Starts the snapshot of `height`, and discards any unfinished one.
+    /// Starts the complete snapshot of `height`, and discards any unfinished one.
     pub fn create(disk: Arc<dyn Disk>, height: u64) -> io::Result<Self> {
-        let file = StoredFile::create(&*disk, TEMPORARY_NAME, MAGIC, [height, 0])?;
-        let failure = FailureLatch::default();
-        Ok(Self { disk, file, height, offset: HEADER_SIZE, buffer: Vec::new(), failure })
+        Self::create_delta(disk, height, 0)
+    }
+
+    /// Like [`Self::create`], for a snapshot that needs the one of `base_height`, unless that is 0.
+    pub fn create_delta(disk: Arc<dyn Disk>, height: u64, base_height: u64) -> io::Result<Self> {
+        let file = StoredFile::create(&*disk, TEMPORARY_NAME, MAGIC, [height, base_height])?;
+        let (offset, failure) = (HEADER_SIZE, FailureLatch::default());
+        Ok(Self { disk, file, height, base_height, offset, buffer: Vec::new(), failure })
     }
 
     /// Appends a chunk of at most 1 GiB. Syncs every 256 KiB, so the caller can pace the I/O.
@@ -53,14 +61,14 @@ impl SnapshotWriter {
         Ok(())
     }
 
-    /// Makes the snapshot durable and visible, then removes those of lower heights.
+    /// Makes the snapshot durable and visible, then removes the earlier ones but its base.
     pub fn finish(mut self) -> io::Result<()> {
         self.append_block(&END_MARKER.to_le_bytes());
         self.flush_buffer()?;
         self.file.publish_as(&*self.disk, format_name(self.height))?;
         list_heights(&*self.disk)?
             .into_iter()
-            .filter(|&height| height < self.height)
+            .filter(|&height| height < self.height && height != self.base_height)
             .try_for_each(|height| self.disk.remove(&format_name(height)))
     }
 
@@ -88,6 +96,7 @@ impl SnapshotWriter {
 pub struct SnapshotReader {
     file: StoredFile,
     height: u64,
+    base_height: u64,
     offset: u64,
 }
 
@@ -96,12 +105,21 @@ impl SnapshotReader {
     pub fn open_latest(disk: Arc<dyn Disk>) -> io::Result<Option<Self>> {
         // A process may have crashed between the rename and the directory sync.
         disk.sync_directory()?;
-        let Some(height) = list_heights(&*disk)?.into_iter().max() else { return Ok(None) };
-        let (file, [stored_height, _]) = StoredFile::open(&*disk, &format_name(height), MAGIC)?;
+        list_heights(&*disk)?.into_iter().max().map(|height| Self::open(&*disk, height)).transpose()
+    }
+
+    /// Opens the base of a delta. Returns `None` if this snapshot is complete.
+    pub fn open_base(&self, disk: &dyn Disk) -> io::Result<Option<Self>> {
+        (self.base_height > 0).then(|| Self::open(disk, self.base_height)).transpose()
+    }
+
+    fn open(disk: &dyn Disk, height: u64) -> io::Result<Self> {
+        let (file, [stored_height, base_height]) =
+            StoredFile::open(disk, &format_name(height), MAGIC)?;
         if stored_height != height {
             return Err(file.report_corruption(0, format!("header has height {stored_height}")));
         }
-        Ok(Some(Self { file, height, offset: HEADER_SIZE }))
+        Ok(Self { file, height, base_height, offset: HEADER_SIZE })
     }
 
     /// Returns the height that was passed to [`SnapshotWriter::create`].

@@ -46,6 +46,7 @@ impl<P: Ports> Service<P> {
             });
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
+            &context.is_snapshot_postponed,
             &context.is_writing_snapshot,
             &context.is_maintaining_index,
             &context.is_updating_mirror,

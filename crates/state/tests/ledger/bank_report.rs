@@ -136,9 +136,9 @@ fn report_includes_unsealed_holds_and_survives_a_snapshot() {
             corridor.source.apply(delivery);
         }
         corridor.source.seal();
-        let mut chunks = corridor.source.ledger.create_snapshot();
+        let chunks = corridor.source.ledger.create_snapshot().encode_chunks(0);
         corridor.source.ledger =
-            Ledger::load_snapshot(create_genesis(), || Ok(chunks.next().unwrap())).unwrap();
+            Ledger::load_snapshot(create_genesis(), chunks.into_iter().map(Ok), None).unwrap();
         corridor.check_report();
     }
 }
@@ -150,6 +150,6 @@ fn state_does_not_grow_with_the_backlog() {
         corridor.send_transfers(3000);
     }
     corridor.source.seal();
-    let summary_size = corridor.source.ledger.create_snapshot().next().unwrap().len();
+    let summary_size = corridor.source.ledger.create_snapshot().encode_chunks(0)[0].len();
     assert!(summary_size < 20_000, "the summary has {summary_size} bytes");
 }

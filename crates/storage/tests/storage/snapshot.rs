@@ -46,6 +46,24 @@ fn crash_leaves_the_previous_or_the_new_snapshot() {
 }
 
 #[test]
+fn base_is_kept_until_the_next_complete_snapshot() {
+    let disk = MemoryDisk::new();
+    write_snapshot(&disk, 3).unwrap();
+    for height in [6, 12] {
+        SnapshotWriter::create_delta(share_disk(&disk), height, 3).unwrap().finish().unwrap();
+    }
+    let names = disk.list().unwrap();
+    let delta = SnapshotReader::open_latest(share_disk(&disk)).unwrap().unwrap();
+    let base = delta.open_base(&disk).unwrap().unwrap();
+    assert_eq!((names.len(), base.height(), delta.height()), (2, 3, 12));
+    assert!(base.open_base(&disk).unwrap().is_none());
+
+    write_snapshot(&disk, 13).unwrap();
+    assert_eq!(disk.list().unwrap().len(), 1);
+    assert_corruption(delta.open_base(&disk), &names[0]);
+}
+
+#[test]
 fn flipped_bit_or_truncation_at_any_offset_is_reported() {
     let original = MemoryDisk::new();
     write_snapshot(&original, 3).unwrap();
