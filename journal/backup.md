@@ -28,3 +28,14 @@ reason: one surviving disk completes the backup.
 
 A restored region skips 2^24 terms. Otherwise its new entries could have the height and term of lost
 ones, and both Raft and an incremental backup would take them to be the same.
+
+## Effect on local latency
+
+One region of seven replicas served 3,000 transfers/s in phases of 6 s. In every second phase, full
+backups of about 5 MB ran back to back, at about 11 MB/s. This was a debug build on a busy machine (load
+average 50 on 32 cores), with the log in the page cache, so it shows only that no large effect exists.
+
+| Local p99 in ms | First | Second | Third |
+|---|---|---|---|
+| Without a backup | 106.5 | 17.5 | 13.1 |
+| With backups | 22.3 | 11.3 | 12.9 |
