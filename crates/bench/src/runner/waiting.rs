@@ -115,11 +115,15 @@ impl Runner {
         Ok(())
     }
 
-    /// Checks that every replica answers, is ready, and passes `check`.
+    /// Checks that every polled replica that was not removed answers, is ready, and passes `check`.
     fn check_replicas(&self, check: impl Fn(usize, &api::Status) -> Result<()>) -> Result<()> {
-        let expected_count = usize::from(self.context.scenario.replica_count);
         for (region, name) in self.context.scenario.regions.iter().enumerate() {
-            let statuses = self.monitor.list_statuses(region);
+            let mut statuses = self.monitor.list_statuses(region);
+            let newest = statuses.iter().max_by_key(|status| status.height);
+            let mut expected: Vec<_> = (0..self.context.scenario.replica_count).collect();
+            expected.retain(|replica| newest.is_none_or(|it| it.members.contains(replica)));
+            statuses.retain(|status| expected.contains(&status.replica));
+            let expected_count = expected.len();
             ensure!(
                 statuses.len() == expected_count,
                 "{} of {expected_count} replicas of {name} answer",
