@@ -42,6 +42,7 @@ impl SnapshotWriter {
     /// Like [`Self::create`], for a snapshot that needs the one of `base_height`, unless that is 0.
     pub fn create_delta(disk: Arc<dyn Disk>, height: u64, base_height: u64) -> io::Result<Self> {
         let file = StoredFile::create(&*disk, TEMPORARY_NAME, MAGIC, [height, base_height])?;
+        file.bypass_cache();
         let (offset, failure) = (HEADER_SIZE, FailureLatch::default());
         Ok(Self { disk, file, height, base_height, offset, buffer: Vec::new(), failure })
     }
@@ -116,6 +117,7 @@ impl SnapshotReader {
     fn open(disk: &dyn Disk, height: u64) -> io::Result<Self> {
         let (file, [stored_height, base_height]) =
             StoredFile::open(disk, &format_name(height), MAGIC)?;
+        file.bypass_cache();
         if stored_height != height {
             return Err(file.report_corruption(0, format!("header has height {stored_height}")));
         }

@@ -2,9 +2,11 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
+use super::direct::DirectWriter;
 use super::{Disk, File, validate_name};
 
 /// A directory that this process holds an exclusive lock on.
@@ -39,7 +41,12 @@ impl FileSystemDisk {
         let path = self.resolve_name(name)?;
         let file =
             options.read(true).write(true).open(&path).map_err(add_context("open", &path))?;
-        Ok(Arc::new(FileSystemFile { path, file }))
+        Ok(Arc::new(FileSystemFile {
+            path,
+            file,
+            bypasses_cache: false.into(),
+            direct: OnceLock::new(),
+        }))
     }
 }
 
@@ -93,6 +100,16 @@ impl Disk for FileSystemDisk {
 struct FileSystemFile {
     path: PathBuf,
     file: fs::File,
+    bypasses_cache: AtomicBool,
+    /// Opened by the first write that bypasses the cache.
+    direct: OnceLock<Option<DirectWriter>>,
+}
+
+impl FileSystemFile {
+    fn get_direct_writer(&self) -> Option<&DirectWriter> {
+        let open = || self.direct.get_or_init(|| DirectWriter::open(&self.file)).as_ref();
+        self.bypasses_cache.load(Ordering::Relaxed).then(open)?
+    }
 }
 
 impl File for FileSystemFile {
@@ -109,7 +126,16 @@ impl File for FileSystemFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(data, offset).map_err(add_context("write", &self.path))
+        let result = match self.get_direct_writer() {
+            Some(direct) => direct.write_at(&self.file, offset, data),
+            None => self.file.write_all_at(data, offset),
+        };
+        result.map_err(add_context("write", &self.path))
+    }
+
+    fn bypass_cache(&self) {
+        self.bypasses_cache.store(true, Ordering::Relaxed);
+        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -124,7 +150,6 @@ impl File for FileSystemFile {
         self.file.set_len(length).map_err(add_context("resize", &self.path))
     }
 
-    #[cfg(target_os = "linux")]
     fn allocate(&self, length: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.set_length(length),
@@ -132,7 +157,6 @@ impl File for FileSystemFile {
         }
     }
 
-    #[cfg(target_os = "linux")]
     fn deallocate(&self, range: std::ops::Range<u64>) -> io::Result<()> {
         use rustix::fs::FallocateFlags;
 

@@ -6,6 +6,7 @@
 //! - A file's contents and length are durable after [`File::sync`].
 //! - A creation, rename or removal is atomic, and durable after [`Disk::sync_directory`].
 
+mod direct;
 mod file_system;
 mod memory;
 
@@ -68,6 +69,10 @@ pub trait File: Send + Sync + Debug {
     fn allocate(&self, length: u64) -> io::Result<()> {
         self.set_length(length)
     }
+
+    /// Hints that this handle's writes need no caching, and its reads no read-ahead, because either
+    /// would delay the log's syncs. Writes are still durable only after [`Self::sync`].
+    fn bypass_cache(&self) {}
 
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {

@@ -18,9 +18,6 @@ use crate::format::{Magic, StoredFile, get_array};
 
 const MAGIC: Magic = *b"ZLLOGSEG";
 const TEMPORARY_NAME: &str = "log.tmp";
-/// Linux sizes page cache folios by the write that creates them, and every later sync walks the
-/// whole folio. Writing zeros in single pages keeps the folios small.
-const ZERO_WRITE_SIZE: usize = 4096;
 
 /// `log-SEQUENCE`, renamed to `log-SEQUENCE-FIRST_INDEX` after its seal is durable. The directory
 /// is thereby the catalog of the log, and recovery need not open the sealed segments.
@@ -65,6 +62,7 @@ impl Segment {
     /// Creates a durable, empty segment of `size` bytes.
     pub fn create(disk: &dyn Disk, sequence: u64, size: u64) -> io::Result<Self> {
         let mut file = StoredFile::create(disk, TEMPORARY_NAME, MAGIC, [sequence, size])?;
+        file.bypass_cache();
         file.allocate(size)?;
         file.publish_as(disk, SegmentName { sequence, first_index: None }.to_string())?;
         Ok(Self { sequence, file })
@@ -72,6 +70,7 @@ impl Segment {
 
     pub fn open(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
         let (file, [sequence, size]) = StoredFile::open(disk, &name.to_string(), MAGIC)?;
+        file.bypass_cache();
         if sequence != name.sequence {
             return Err(file.report_corruption(0, format!("header has sequence {sequence}")));
         }
@@ -97,13 +96,11 @@ impl Segment {
     }
 
     pub fn write_zeros(&self, file_range: Range<u64>) -> io::Result<()> {
-        let mut offset = file_range.start;
-        while offset < file_range.end {
-            let end = (offset + 1).next_multiple_of(ZERO_WRITE_SIZE as u64).min(file_range.end);
-            self.file.write_at(offset, &[0; ZERO_WRITE_SIZE][..(end - offset) as usize])?;
-            offset = end;
+        let size = file_range.end.saturating_sub(file_range.start);
+        if size == 0 {
+            return Ok(());
         }
-        Ok(())
+        self.file.write_at(file_range.start, &vec![0; size as usize])
     }
 
     /// Reads and verifies `range` of the stream with one system call.
