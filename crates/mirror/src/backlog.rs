@@ -27,7 +27,8 @@ impl BacklogMonitor {
 
 /// Counts both directions, because this end can be `Connected` while the peer still replays.
 fn count_replaying(region: RegionId, peer: &PeerView) -> u64 {
-    if peer.link.mode == LinkMode::Autonomous {
+    // After a long outage, a flush starts the replay before the hold-down ends.
+    if peer.link.mode == LinkMode::Autonomous && peer.link.target_count <= peer.resolved_count {
         return 0;
     }
     let channel = peer.anchor.as_ref().and_then(|anchor| anchor.head.channels.get(region.index()));
