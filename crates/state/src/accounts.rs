@@ -6,6 +6,7 @@ use std::sync::Arc;
 use zledger_types::{Account, AccountId, AccountStatus, Currency};
 
 use crate::index::{AccountIndex, RowIndex};
+use crate::pages::Page;
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 pub(crate) const PAGE_SIZE: usize = 1024;
@@ -80,38 +81,6 @@ impl Row {
     }
 }
 
-/// An owned page is written without an atomic operation, unlike one behind `Arc::make_mut`.
-enum Page {
-    Owned(Vec<Row>),
-    Shared(Arc<Vec<Row>>),
-}
-
-impl Page {
-    fn rows(&self) -> &[Row] {
-        match self {
-            Self::Owned(rows) => rows,
-            Self::Shared(rows) => rows,
-        }
-    }
-
-    fn make_owned(&mut self) -> &mut Vec<Row> {
-        if let Self::Shared(rows) = self {
-            *self = Self::Owned(std::mem::take(Arc::make_mut(rows)));
-        }
-        let Self::Owned(rows) = self else { unreachable!("the page was just made owned") };
-        rows
-    }
-
-    fn share(&mut self) -> Arc<Vec<Row>> {
-        let rows = match self {
-            Self::Owned(rows) => Arc::new(std::mem::take(rows)),
-            Self::Shared(rows) => rows.clone(),
-        };
-        *self = Self::Shared(rows.clone());
-        rows
-    }
-}
-
 /// All accounts of a region. Accounts are never removed.
 pub(crate) struct Accounts {
     pages: Vec<Page>,
@@ -162,13 +131,13 @@ impl Accounts {
 
     pub fn get(&self, index: RowIndex) -> &Row {
         let position = index.0 as usize;
-        &self.pages[position / PAGE_SIZE].rows()[position % PAGE_SIZE]
+        self.pages[position / PAGE_SIZE].get_row(position % PAGE_SIZE)
     }
 
     /// Returns the row for writing, and records that it changed.
     pub fn modify(&mut self, index: RowIndex) -> &mut Row {
         let position = index.0 as usize;
-        let row = &mut self.pages[position / PAGE_SIZE].make_owned()[position % PAGE_SIZE];
+        let row = self.pages[position / PAGE_SIZE].modify_row(position % PAGE_SIZE);
         if row.changed_height() <= self.sealed_height {
             self.changed.push(index);
         }
@@ -196,7 +165,7 @@ impl Accounts {
         changed.into_iter().map(|index| self.get(index).to_account()).collect()
     }
 
-    /// Shares every page. Later writes copy the pages that the result still holds.
+    /// Shares every page. Later writes do not change the result.
     pub fn freeze(&mut self) -> FrozenAccounts {
         FrozenAccounts { pages: self.pages.iter_mut().map(Page::share).collect() }
     }

@@ -16,6 +16,7 @@ mod channel;
 mod index;
 mod ledger;
 mod outbox;
+mod pages;
 mod parallel;
 mod relations;
 mod results;
