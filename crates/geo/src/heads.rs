@@ -22,4 +22,4 @@ mod receiver;
 mod sender;
 
 pub(crate) use receiver::HeadReceiver;
-pub(crate) use sender::HeadSender;
+pub(crate) use sender::{HeadSender, LinkLoad};

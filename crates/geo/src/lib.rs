@@ -25,6 +25,7 @@ mod amounts;
 mod gateway;
 mod global;
 mod heads;
+mod lag;
 mod link;
 mod members;
 mod message;

@@ -12,7 +12,8 @@ use zledger_types::{
 };
 
 use crate::GatewayStore;
-use crate::heads::{HeadReceiver, HeadSender};
+use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
+use crate::lag::LagDetector;
 use crate::link::LinkMonitor;
 use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status};
 use crate::output::Outputs;
@@ -24,6 +25,10 @@ use crate::throttle::DrainThrottle;
 const MAX_STATUS_INTERVAL_MS: u64 = 250;
 /// The interval while it does. Statuses are not on the path of a transfer.
 const MIN_STATUS_INTERVAL_MS: u64 = 20;
+/// The same while the link lags. The window of holds lasts longer than this at 1 Gbit/s.
+const LAGGING_STATUS_INTERVAL_MS: u64 = 60;
+/// A link lags by two round trips, which allow for one retransmission, and this.
+const LAG_MARGIN_MS: u64 = 250;
 
 pub(crate) struct Peer {
     region: RegionId,
@@ -47,6 +52,9 @@ struct Session {
     /// Present once the peer's first status has arrived.
     senders: Option<Senders>,
     restarts: RestartLimiter,
+    /// For outgoing holds, incoming holds and outgoing heads.
+    lag_detectors: [LagDetector; 3],
+    is_lagging: bool,
 }
 
 struct Senders {
@@ -85,6 +93,8 @@ impl Peer {
 
     pub fn open_session(&mut self, now: Now) {
         self.session = Some(Session::default());
+        self.holds.open_session();
+        self.outcomes.open_session();
         self.link.handle_connected(now);
     }
 
@@ -171,9 +181,22 @@ impl Peer {
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
+        let Some(Session { senders: Some(senders), lag_detectors, is_lagging, .. }) =
+            &mut self.session
+        else {
+            return Ok(());
+        };
+        let summary = cut.get_head(self.region).map(|head| &head.channels[self.id.index()]);
+        let outgoing = summary.map_or((0, 0), |it| (it.sent_count, it.resolved_count));
+        let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
+        let max_lag_ms = 2 * self.link.get_rtt_ms().unwrap_or(0) + LAG_MARGIN_MS;
+        *is_lagging = false;
+        for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
+            *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
+        }
         let can_send_holds = self.link.get_send_limit().is_none() && !senders.holds.is_backlogged();
-        senders.heads.poll_messages(now, cut, can_send_holds, store, outputs)
+        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging };
+        senders.heads.poll_messages(now, cut, load, store, outputs)
     }
 
     /// Sends the parcels that the last head sent covers.
@@ -202,9 +225,9 @@ impl Peer {
         create_advertisement: impl FnOnce() -> Advertisement,
         outputs: &mut Outputs,
     ) {
-        let Some(Session { last_report, .. }) = &mut self.session else { return };
+        let Some(Session { last_report, is_lagging, .. }) = &mut self.session else { return };
         let age_ms = last_report.as_ref().map_or(u64::MAX, |(_, time)| now.monotonic_ms() - time);
-        if age_ms < MIN_STATUS_INTERVAL_MS {
+        if age_ms < if *is_lagging { LAGGING_STATUS_INTERVAL_MS } else { MIN_STATUS_INTERVAL_MS } {
             return;
         }
         let report = Report {

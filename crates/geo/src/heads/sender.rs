@@ -15,6 +15,18 @@ use crate::output::Outputs;
 /// A head that no parcel waits for is sent at most this often. One per seal, with its proofs and
 /// signatures, would take about 1 Mbit/s from a replay.
 const IDLE_HEAD_INTERVAL_MS: u64 = 250;
+/// While the link lags, a head that parcels wait for is sent at most this often. They are late
+/// anyway, and on a narrow link the heads would displace them.
+const LAGGING_HEAD_INTERVAL_MS: u64 = 125;
+
+/// What decides how often heads are sent.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkLoad {
+    /// Whether a new hold would be sent at once.
+    pub can_send_holds: bool,
+    /// Whether holds in either direction, or heads, take several round trips.
+    pub is_lagging: bool,
+}
 
 /// The state of one session's heads.
 pub(crate) struct HeadSender {
@@ -25,7 +37,9 @@ pub(crate) struct HeadSender {
     base_sizes: TreeSizes,
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
-    next_idle_send_ms: u64,
+    last_send_ms: Option<u64>,
+    /// The height that the peer last reported as proven.
+    acknowledged_height: u64,
     /// The heights that the peer wants proven.
     requested_heights: Vec<u64>,
 }
@@ -39,7 +53,8 @@ impl HeadSender {
             epoch: cursor.epoch,
             base_sizes: cursor.proven_sizes,
             sent: Cut::new(0),
-            next_idle_send_ms: 0,
+            last_send_ms: None,
+            acknowledged_height: cursor.proven_sizes[0],
             requested_heights: requested_heights.copied().collect(),
         }
     }
@@ -48,9 +63,15 @@ impl HeadSender {
         let restarted = Self::new(self.region, self.peer, cursor);
         if cursor.epoch == self.epoch {
             self.requested_heights = restarted.requested_heights;
+            self.acknowledged_height = restarted.acknowledged_height;
         } else {
             *self = restarted;
         }
+    }
+
+    /// Returns the heights of the last head sent and of the last that the peer has proven.
+    pub fn get_progress(&self) -> (u64, u64) {
+        (self.base_sizes[0], self.acknowledged_height)
     }
 
     /// Returns the head against which the peer can verify ranges.
@@ -63,16 +84,18 @@ impl HeadSender {
         &mut self,
         now: Now,
         cut: &Cut,
-        can_send_holds: bool,
+        LinkLoad { can_send_holds, is_lagging }: LinkLoad,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let age_ms = self.last_send_ms.map_or(u64::MAX, |time| now.monotonic_ms() - time);
         if let Some(head) = &cut.0[self.region.index()]
             && head.head.height() > self.sent.get_height(self.region)
-            && (now.monotonic_ms() >= self.next_idle_send_ms
+            && (!is_lagging || age_ms >= LAGGING_HEAD_INTERVAL_MS)
+            && (age_ms >= IDLE_HEAD_INTERVAL_MS
                 || self.covers_new_parcels(&head.head, can_send_holds))
         {
-            self.next_idle_send_ms = now.monotonic_ms() + IDLE_HEAD_INTERVAL_MS;
+            self.last_send_ms = Some(now.monotonic_ms());
             let update = self.create_update(head, cut, store)?;
             outputs.send(self.peer, Lane::Control, &Message::Head(update));
             if head.head.height() > self.base_sizes[0] {

@@ -87,12 +87,29 @@ impl StreamReceiver {
         receiver
     }
 
+    /// Forgets the ranges from the first whose head was lost with the previous session. That one
+    /// can never be verified, and a restart after the first status would repeat a whole window.
+    pub fn open_session(&mut self) {
+        let is_orphan = |(range, head): &(ParcelRange, Option<_>)| {
+            head.is_none() && !self.heads.contains_key(&range.tree_size)
+        };
+        let Some(index) = self.queue.iter().position(is_orphan) else { return };
+        self.received_count = self.queue[index].0.first_index.max(self.proposed_count);
+        let costs = self.queue.drain(index..).map(|(range, _)| range.get_window_cost());
+        self.queued_bytes -= costs.sum::<u64>();
+    }
+
     pub fn get_cursor(&self) -> StreamCursor {
         StreamCursor {
             epoch: self.epoch,
             next_index: self.received_count,
             window_bytes: get_profile(self.stream).window_bytes.saturating_sub(self.queued_bytes),
         }
+    }
+
+    /// Returns the number of parcels in the newest proven head, and of those that were proposed.
+    pub fn get_progress(&self) -> (u64, u64) {
+        (self.heads.last_key_value().map_or(0, |(size, _)| *size), self.proposed_count)
     }
 
     pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {

@@ -215,3 +215,53 @@ fn alternating_statuses_cause_paced_retransmissions() {
     cluster.run_with_load(500);
     cluster.drain_and_check(5000);
 }
+
+/// Returns the bytes of a drain. Before the outage, one range arrives, and its head only if
+/// `is_head_delivered`.
+fn measure_drain_after_partial_delivery(is_head_delivered: bool) -> u64 {
+    const RANGE_VARIANT: u8 = 3;
+    let mut cluster = Cluster::start();
+    cluster.network.set_rtt(0, 1, 1_000_000);
+    cluster.network.capture = Some(Vec::new());
+    cluster.submit_transfer(0, 1);
+    cluster.run_for(50);
+    cluster.network.cut_links(|_, _| true);
+    for (from, to, payload) in cluster.network.capture.take().unwrap() {
+        if (from, to) == (0, 1) && (is_head_delivered || payload[2] == RANGE_VARIANT) {
+            let now = cluster.get_now();
+            cluster.regions[1].gateway.handle_message(now, RegionId(0), payload);
+        }
+    }
+    cluster.run_for(4000);
+    (0..100_000).for_each(|_| cluster.submit_transfer(0, 1));
+    cluster.run_for(31_000);
+    let initial_bytes = cluster.network.sent_byte_count;
+    cluster.network.set_rtt(0, 1, 200);
+    cluster.network.heal_links();
+    cluster.drain_and_check(5000);
+    cluster.network.sent_byte_count - initial_bytes
+}
+
+#[test]
+fn range_that_lost_its_head_to_an_outage_does_not_repeat_the_backlog() {
+    let [expected, actual] = [true, false].map(measure_drain_after_partial_delivery);
+    assert!(actual < expected * 11 / 10, "{actual} bytes, expected about {expected}");
+}
+
+#[test]
+fn heads_are_rare_while_holds_lag() {
+    let count_bytes = |is_replay_paused| {
+        let mut cluster = Cluster::start();
+        cluster.regions[1].is_replay_paused = is_replay_paused;
+        cluster.run_with_load(2000);
+        cluster.network.capture = Some(Vec::new());
+        cluster.run_with_load(2000);
+        let messages = cluster.network.capture.take().unwrap();
+        cluster.regions[1].is_replay_paused = false;
+        cluster.drain_and_check(2000);
+        let sent = messages.iter().filter(|(from, to, _)| (*from, *to) == (0, 1));
+        sent.map(|(.., payload)| payload.len()).sum::<usize>()
+    };
+    let [normal, lagging] = [false, true].map(count_bytes);
+    assert!(lagging < normal / 3, "{lagging} bytes while lagging, {normal} otherwise");
+}
