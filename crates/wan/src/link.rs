@@ -26,7 +26,13 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 const INTERVALS_PER_SWEEP: u64 = 4;
 /// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ACCEPTED_ATTEMPTS: usize = 256;
+/// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
+const MAX_ACCEPTED_ATTEMPTS: usize = 8;
+/// A timer that is later than this shows that the runtime is short of CPU.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
+/// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
+const DIAL_PAUSE_FACTOR: u32 = 20;
+const MAX_DIAL_PAUSE: Duration = Duration::from_secs(2);
 /// A remote leader without a session dials each replica five times within this period.
 const DIALLED_WINDOW: Duration = Duration::from_secs(2);
 
@@ -127,7 +133,13 @@ impl Link {
             tokio::select! {
                 Some(error) = session => self.reset_link(&error),
                 _ = directory.changed() => {}
-                _ = dial_timer.tick(), if !has_session => self.dial_replicas(term),
+                due = dial_timer.tick(), if !has_session => {
+                    // The first tick after a session is late because it was not polled.
+                    if self.elapsed_dial_intervals > 0 {
+                        dial_timer.reset_after(compute_dial_delay(due.elapsed()));
+                    }
+                    self.dial_replicas(term);
+                }
                 Some(incoming) = self.incoming.recv() => self.accept_attempt(term, incoming),
                 Some(Ok(result)) = self.dialled_attempts.join_next() => {
                     self.finish_attempt(term, result);
@@ -230,5 +242,29 @@ impl Link {
         self.accepted_attempts = JoinSet::new();
         self.epoch = rand::random();
         self.elapsed_dial_intervals = 0;
+    }
+}
+
+/// Returns the time until the next dial, given the `lateness` of the timer for this one.
+///
+/// Without a pause, attempts pile up on an overloaded runtime until each takes longer than its
+/// timeout, and the overload sustains itself. See `journal/narrow-links.md`.
+fn compute_dial_delay(lateness: Duration) -> Duration {
+    if lateness <= MAX_TIMER_LATENESS {
+        return DIAL_INTERVAL - lateness;
+    }
+    (lateness * DIAL_PAUSE_FACTOR).min(MAX_DIAL_PAUSE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_late_timer_delays_the_next_dial() {
+        for (lateness_ms, expected_ms) in [(0, 100), (20, 80), (50, 1000), (60_000, 2000)] {
+            let delay = compute_dial_delay(Duration::from_millis(lateness_ms));
+            assert_eq!(delay, Duration::from_millis(expected_ms));
+        }
     }
 }
