@@ -8,7 +8,9 @@ use std::time::Duration;
 use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::udp::UdpSocketState;
-use quinn::{ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
+use quinn::{
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig,
+};
 use tokio::sync::{Semaphore, watch};
 
 use crate::congestion::RateControllerFactory;
@@ -22,6 +24,10 @@ pub(crate) const DATAGRAM_BYTES: u16 = 1400;
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every connection sends at least this often, so it notices the end of an outage promptly.
 pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
+/// A receiver acknowledges once it has more packets than this, or after the delay below. QUIC's
+/// default of 1 fills the opposite direction, which has its own backlog, with acknowledgements.
+const MAX_UNACKNOWLEDGED_PACKETS: u32 = 15;
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(5);
 /// Absorbs scheduling delays at 1000 Mbit/s. Linux limits it to `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Small because quinn allocates for each permitted stream, also in attempts that never connect.
@@ -91,8 +97,13 @@ fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
         0 => Arc::new(BbrConfig::default()),
         _ => Arc::new(RateControllerFactory { bandwidth_mbit }),
     };
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements
+        .ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into())
+        .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
     let mut transport = TransportConfig::default();
     transport
+        .ack_frequency_config(Some(acknowledgements))
         .congestion_controller_factory(controller_factory)
         .initial_mtu(DATAGRAM_BYTES)
         .min_mtu(DATAGRAM_BYTES)

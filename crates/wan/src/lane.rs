@@ -11,7 +11,7 @@ mod sender;
 use bytes::{Buf, BufMut, Bytes};
 
 pub(crate) use receiver::{Reassembler, receive_segments};
-pub(crate) use sender::Outbox;
+pub(crate) use sender::{Outbox, QueuedBytes};
 
 use crate::error::SessionError;
 

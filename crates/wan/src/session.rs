@@ -12,7 +12,7 @@ use crate::connections::Connections;
 use crate::endpoint::{Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
-use crate::lane::{self, Lane, Outbox, Reassembler, Segment};
+use crate::lane::{self, Lane, Outbox, QueuedBytes, Reassembler, Segment};
 use crate::{EventHandler, SessionStatistics, WanEvent};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -94,12 +94,14 @@ impl Session {
         if let Some(stream) = confirmation {
             tasks.spawn(local.write(stream));
         }
+        let queued_bytes = Arc::<QueuedBytes>::default();
         let outboxes = Lane::ALL.map(|lane| {
             let connection = match lane {
                 Lane::Control => &connections.control,
                 Lane::Bulk | Lane::Background => &connections.outbound_bulk,
             };
-            let (outbox, sender) = Outbox::new(lane, connection.clone(), peer.bandwidth_mbit);
+            let (outbox, sender) =
+                Outbox::new(lane, connection.clone(), queued_bytes.clone(), peer.bandwidth_mbit);
             tasks.spawn(sender.run());
             outbox
         });

@@ -9,10 +9,19 @@ use std::time::Duration;
 
 use super::round::Round;
 
-/// A round is congested if its minimum round trip exceeds the baseline by a tenth, and by this.
+/// The window covers a tenth more than the shortest round trip, up to this. Jitter, delayed
+/// acknowledgements and scheduling would otherwise leave the link idle for part of each round.
+const MAX_HEADROOM: Duration = Duration::from_millis(25);
+/// A round is congested if its minimum round trip exceeds the baseline with its headroom by a
+/// tenth, and by this.
 const MIN_DELAY_THRESHOLD: Duration = Duration::from_millis(15);
 /// A round is congested if its loss ratio exceeds the baseline by this.
 const LOSS_THRESHOLD: f64 = 0.15;
+/// A few bursts can cause any loss ratio in a small round. Below this size, which is about 2,000
+/// packets, a round's ratio counts only as far as the preceding rounds had it too.
+const MIN_CONCLUSIVE_ROUND_BYTES: f64 = 3e6;
+/// The number of rounds that are compared, including the latest.
+const LOSS_HISTORY_LENGTH: usize = 4;
 /// Heavier loss is never accepted as a baseline.
 const MAX_BASE_LOSS: f64 = 0.4;
 /// On shorter paths, the window must still cover scheduling delays.
@@ -44,6 +53,8 @@ pub(super) struct RateEstimator {
     /// The round trip without a queue, once there is a sample.
     base_rtt: Option<Duration>,
     base_loss: f64,
+    /// The loss ratios of the last rounds, newest first.
+    loss_history: [f64; LOSS_HISTORY_LENGTH],
     growth_rounds: u32,
     experiment: Option<Experiment>,
 }
@@ -55,14 +66,16 @@ impl RateEstimator {
             rate: configured_rate,
             base_rtt: None,
             base_loss: 0.0,
+            loss_history: [0.0; LOSS_HISTORY_LENGTH],
             growth_rounds: 0,
             experiment: None,
         }
     }
 
-    /// Returns the bytes in flight that sustain the rate without a queue.
+    /// Returns the bytes in flight that sustain the rate with only a short queue.
     pub fn get_window(&self) -> f64 {
-        self.rate * self.base_rtt.unwrap_or_default().max(MIN_WINDOW_DURATION).as_secs_f64()
+        let rtt = add_headroom(self.base_rtt.unwrap_or_default());
+        self.rate * rtt.max(MIN_WINDOW_DURATION).as_secs_f64()
     }
 
     pub fn record_rtt(&mut self, rtt: Duration) {
@@ -71,6 +84,12 @@ impl RateEstimator {
 
     pub fn record_round(&mut self, round: &Round) {
         let load = round.get_total_bytes() / self.get_window();
+        self.loss_history.rotate_right(1);
+        self.loss_history[0] = round.get_loss_ratio();
+        if load >= LIGHT_LOAD_SHARE {
+            let Self { rate, base_rtt, experiment, .. } = *self;
+            tracing::debug!(rate, ?base_rtt, load, ?round, ?experiment, "a loaded round ended");
+        }
         if let Some(experiment) = self.experiment.take() {
             self.continue_experiment(experiment, round);
         } else if load < LIGHT_LOAD_SHARE {
@@ -91,8 +110,14 @@ impl RateEstimator {
     fn measure_congestion(&self, round: &Round) -> f64 {
         let base_rtt = self.base_rtt.unwrap_or(round.min_rtt);
         let delay_threshold = (base_rtt / 10).max(MIN_DELAY_THRESHOLD);
-        let delay = round.min_rtt.saturating_sub(base_rtt).div_duration_f64(delay_threshold);
-        delay.max((round.get_loss_ratio() - self.base_loss) / LOSS_THRESHOLD)
+        let delay =
+            round.min_rtt.saturating_sub(add_headroom(base_rtt)).div_duration_f64(delay_threshold);
+        let loss_ratio = if round.get_total_bytes() >= MIN_CONCLUSIVE_ROUND_BYTES {
+            round.get_loss_ratio()
+        } else {
+            self.loss_history.into_iter().fold(1.0, f64::min)
+        };
+        delay.max((loss_ratio - self.base_loss) / LOSS_THRESHOLD)
     }
 
     fn start_experiment(&mut self, round: &Round) {
@@ -126,6 +151,10 @@ impl RateEstimator {
     fn set_rate(&mut self, rate: f64) {
         self.rate = rate.max(MIN_RATE).min(self.configured_rate);
     }
+}
+
+fn add_headroom(base_rtt: Duration) -> Duration {
+    base_rtt + (base_rtt / 10).min(MAX_HEADROOM)
 }
 
 #[cfg(test)]
@@ -164,7 +193,8 @@ mod tests {
     fn assert_converges(estimator: &mut RateEstimator, link: LinkModel, round_count: usize) {
         run_rounds(estimator, link, round_count);
         for _ in 0..100 {
-            let ratio = estimator.get_window() / (link.rate * link.rtt);
+            let rtt = add_headroom(Duration::from_secs_f64(link.rtt)).as_secs_f64();
+            let ratio = estimator.get_window() / (link.rate * rtt);
             assert!((0.9..1.11).contains(&ratio), "window ratio {ratio}: {estimator:?}");
             run_rounds(estimator, link, 1);
         }
@@ -180,6 +210,25 @@ mod tests {
     fn random_loss_does_not_reduce_the_rate() {
         assert_converges(&mut create_estimator(), LinkModel { loss: 0.05, ..NOMINAL }, 0);
         assert_converges(&mut create_estimator(), LinkModel { loss: 0.3, ..NOMINAL }, 3);
+    }
+
+    #[test]
+    fn loss_bursts_in_small_rounds_do_not_reduce_the_rate() {
+        let link = LinkModel { rate: 1.25e6, ..NOMINAL };
+        let mut estimator = RateEstimator::new(link.rate);
+        for _ in 0..50 {
+            run_rounds(&mut estimator, link, 3);
+            run_rounds(&mut estimator, LinkModel { loss: 0.3, ..link }, 2);
+            assert_eq!(estimator.rate, link.rate);
+        }
+    }
+
+    #[test]
+    fn persistent_loss_without_delay_reduces_the_rate() {
+        let mut estimator = RateEstimator::new(2.5e6);
+        let link = LinkModel { rate: 1.25e6, loss: 0.5, ..NOMINAL };
+        run_rounds(&mut estimator, link, LOSS_HISTORY_LENGTH);
+        assert!(estimator.rate <= link.rate, "{estimator:?}");
     }
 
     #[test]

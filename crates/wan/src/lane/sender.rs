@@ -21,6 +21,11 @@ const DUPLICATE_DELAY: Duration = Duration::from_millis(5);
 /// A lane is lightly loaded while it holds less than 5 ms of the configured rate. At a round trip
 /// of 250 ms, its duplicates then take at most 2% of the link.
 const LIGHT_LOAD_BYTES_PER_MBIT: usize = 625;
+/// Nothing is sent twice while [`Lane::Bulk`] holds this much, since the link may then be full.
+const MAX_BULK_BYTES_FOR_DUPLICATES: usize = 1 << 20;
+
+/// For each lane of a session, the bytes pushed and not yet acknowledged, with length prefixes.
+pub(crate) type QueuedBytes = [AtomicUsize; Lane::ALL.len()];
 
 /// The queue into which any thread puts a lane's messages.
 #[derive(Debug)]
@@ -28,14 +33,17 @@ pub(crate) struct Outbox {
     lane: Lane,
     /// Bounded through `queued_bytes`.
     messages: mpsc::UnboundedSender<Bytes>,
-    /// Bytes pushed and not yet acknowledged, including length prefixes.
-    queued_bytes: Arc<AtomicUsize>,
+    queued_bytes: Arc<QueuedBytes>,
 }
 
 impl Outbox {
-    pub fn new(lane: Lane, connection: Connection, bandwidth_mbit: u32) -> (Self, LaneSender) {
+    pub fn new(
+        lane: Lane,
+        connection: Connection,
+        queued_bytes: Arc<QueuedBytes>,
+        bandwidth_mbit: u32,
+    ) -> (Self, LaneSender) {
         let (sender, messages) = mpsc::unbounded_channel();
-        let queued_bytes = Arc::<AtomicUsize>::default();
         let outbox = Self { lane, messages: sender, queued_bytes: queued_bytes.clone() };
         let light_load_bytes = match lane {
             Lane::Control | Lane::Bulk => bandwidth_mbit as usize * LIGHT_LOAD_BYTES_PER_MBIT,
@@ -53,14 +61,14 @@ impl Outbox {
         if self.get_queued_bytes() + length > self.lane.get_queue_limit() {
             return Err(SessionError::QueueOverflow(self.lane));
         }
-        self.queued_bytes.fetch_add(length, Ordering::Relaxed);
+        self.queued_bytes[self.lane as usize].fetch_add(length, Ordering::Relaxed);
         // This fails only if the session is already ending.
         let _ = self.messages.send(payload);
         Ok(())
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes.load(Ordering::Relaxed)
+        self.queued_bytes[self.lane as usize].load(Ordering::Relaxed)
     }
 }
 
@@ -96,7 +104,7 @@ impl Segmenter {
 pub(crate) struct LaneSender {
     connection: Connection,
     segmenter: Segmenter,
-    queued_bytes: Arc<AtomicUsize>,
+    queued_bytes: Arc<QueuedBytes>,
     light_load_bytes: usize,
 }
 
@@ -105,6 +113,8 @@ impl LaneSender {
         let Self { connection, mut segmenter, queued_bytes, light_load_bytes } = self;
         let (stream_sender, streams) = mpsc::channel(MAX_UNACKNOWLEDGED_SEGMENTS);
         let (duplicate_sender, duplicates) = mpsc::channel(64);
+        let get_queued_bytes = |lane: Lane| queued_bytes[lane as usize].load(Ordering::Relaxed);
+        let lane = segmenter.lane;
         let write_segments = async {
             while let Ok(permit) = stream_sender.reserve().await
                 && let Some(segment) = segmenter.take_segment().await
@@ -112,7 +122,8 @@ impl LaneSender {
                 let length = segment.bytes.len();
                 permit.send((write_segment(&connection, &segment).await?, length));
                 if length <= MAX_DUPLICATED_BYTES
-                    && queued_bytes.load(Ordering::Relaxed) < light_load_bytes
+                    && get_queued_bytes(lane) < light_load_bytes
+                    && get_queued_bytes(Lane::Bulk) < MAX_BULK_BYTES_FOR_DUPLICATES
                 {
                     // A duplicate is optional, so a full queue omits it.
                     let _ = duplicate_sender.try_send((Instant::now() + DUPLICATE_DELAY, segment));
@@ -123,7 +134,7 @@ impl LaneSender {
         tokio::select! {
             result = write_segments => result,
             result = write_duplicates(&connection, duplicates) => result,
-            result = release_acknowledged(streams, &queued_bytes) => result,
+            result = release_acknowledged(streams, &queued_bytes[lane as usize]) => result,
         }
     }
 }
