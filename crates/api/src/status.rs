@@ -105,6 +105,10 @@ pub struct Alarm {
     /// The signed evidence, in base64, which can be verified offline against the trust root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub evidence: Option<String>,
+    /// Whether `evidence` is omitted because it contains transfers. Only the operator and the
+    /// auditor get such evidence.
+    #[serde(default)]
+    pub is_evidence_withheld: bool,
 }
 
 /// The link to another region.

@@ -111,7 +111,8 @@ impl Remote {
     }
 
     /// Returns the faults that the replica reports, and none if it does not answer. It needs
-    /// evidence to accuse another region, but not its own.
+    /// evidence to accuse another region, but not its own. An alarm whose evidence this credential
+    /// may not read accuses neither.
     pub async fn read_alarms(&self) -> Vec<Finding> {
         let verify_alarm = |alarm: api::Alarm| {
             if alarm.evidence.is_none() && &*alarm.region == self.get_region_name() {
@@ -123,7 +124,11 @@ impl Remote {
                 .map_or_else(|cause| self.describe_invalid_reply("an alarm", cause), Finding::from)
         };
         let status = self.client.get_status(self.get_region_name()).await;
-        let alarms: Vec<_> = status.into_iter().flat_map(|status| status.alarms).collect();
+        let alarms: Vec<_> = status
+            .into_iter()
+            .flat_map(|status| status.alarms)
+            .filter(|alarm| !alarm.is_evidence_withheld)
+            .collect();
         if !alarms.is_empty()
             && let Err(Failure::Finding(fork)) = self.update_member_sets().await
         {

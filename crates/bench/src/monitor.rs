@@ -134,6 +134,7 @@ impl Monitor {
             region: region.as_str().into(),
             kind: kind.clone(),
             evidence: None,
+            is_evidence_withheld: false,
         };
         self.state.lock().alarms.iter().map(build_alarm).collect()
     }

@@ -143,17 +143,23 @@ impl Renderer {
         status: ReplicaStatus,
         host: HostStatus,
         leader_url: Option<String>,
+        shows_transfers: bool,
     ) -> api::Status {
-        let render_alarm = |alarm: &Arc<zledger_types::Alarm>| api::Alarm {
-            region: self.get_name(alarm.region),
-            kind: alarm.kind.as_str().into(),
-            evidence: Some(BASE64_STANDARD.encode(alarm.encode())),
+        let render_alarm = |alarm: &Arc<zledger_types::Alarm>| {
+            let is_evidence_withheld = alarm.contains_transfers() && !shows_transfers;
+            api::Alarm {
+                region: self.get_name(alarm.region),
+                kind: alarm.kind.as_str().into(),
+                evidence: (!is_evidence_withheld).then(|| BASE64_STANDARD.encode(alarm.encode())),
+                is_evidence_withheld,
+            }
         };
         let storage = status.storage;
         let own_alarm = storage.quarantine.as_ref().map(|quarantine| api::Alarm {
             region: self.get_name(status.region),
             kind: quarantine.kind.as_str().into(),
-            evidence: Default::default(),
+            evidence: None,
+            is_evidence_withheld: false,
         });
         let is_leader = status.leader == Some(status.replica);
         let links = status.links.iter().map(|link| {

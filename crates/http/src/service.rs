@@ -82,10 +82,11 @@ impl<B: Backend> Service<B> {
         })
     }
 
-    pub fn get_status(&self) -> api::Status {
+    /// Without `shows_transfers`, the status has no evidence that contains a transfer.
+    pub fn get_status(&self, shows_transfers: bool) -> api::Status {
         let (status, host) = (self.backend.get_status(), self.backend.get_host_status());
         let leader_url = status.leader.and_then(|leader| self.get_api_url(leader));
-        self.renderer.render_status(status, host, leader_url)
+        self.renderer.render_status(status, host, leader_url, shows_transfers)
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {

@@ -96,6 +96,11 @@ pub enum AlarmError {
 }
 
 impl Alarm {
+    /// Returns whether the proof has parcels of holds, which list the transfers of any bank.
+    pub fn contains_transfers(&self) -> bool {
+        matches!(&self.proof, Some(AlarmProof::Parcels(proof)) if proof.stream == Stream::Holds)
+    }
+
     /// Checks that the certified heads and the proof show a contradiction of the stated kind.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), AlarmError> {
         for certified in &self.evidence {

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use axum::{
+    Extension,
     extract::State,
     http::header,
     response::{IntoResponse, Response},
@@ -10,6 +11,7 @@ use axum::{
 use serde_json::json;
 use utoipa::OpenApi;
 use zledger_api::{self as api, ProblemCode};
+use zledger_types::{ClientIdentity, CredentialStatus, Principal};
 
 use super::Shared;
 use crate::{
@@ -26,8 +28,16 @@ use crate::{
     get, path = "/v1/status",
     responses((status = OK, description = "The status", body = api::Status))
 )]
-pub(crate) async fn get_status<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
-    encode_json(&service.get_status())
+pub(crate) async fn get_status<B: Backend>(
+    State(service): Shared<B>,
+    Extension(identity): Extension<ClientIdentity>,
+    _: Query,
+) -> Response {
+    // This route also answers a credential that no operator has recorded.
+    let credential_status = service.backend.get_administration().credentials.get_status(&identity);
+    let shows_transfers = credential_status == CredentialStatus::Active
+        && matches!(identity.principal, Principal::Operator | Principal::Auditor);
+    encode_json(&service.get_status(shows_transfers))
 }
 
 /// Reads this replica's metrics.
@@ -36,7 +46,7 @@ pub(crate) async fn get_status<B: Backend>(State(service): Shared<B>, _: Query) 
     responses((status = OK, description = "The Prometheus text format", content_type = "text/plain"))
 )]
 pub(crate) async fn get_metrics<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
-    let text = service.metrics.encode_text(&service.get_status());
+    let text = service.metrics.encode_text(&service.get_status(false));
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use zledger_client::{Client, ClientConfig, Error, Method, api::Uuid};
-use zledger_types::{Reason, Status};
+use zledger_types::{Alarm, AlarmKind, AlarmProof, ParcelProof, Reason, RegionId, Status, Stream};
 
 use crate::support::{Cluster, build_transfer};
 
@@ -180,6 +180,26 @@ async fn receiver_gets_no_proof_of_a_transfer_that_replaced_the_authorized_one()
     cluster.lock_state("sg").proven_id = Some(other.id.into());
     let error = receiver.get_proof("sg", received.id, Some(1), None).await.unwrap_err();
     assert!(error.to_string().contains("HTTP 404"), "{error}");
+}
+
+#[tokio::test]
+async fn only_operator_and_auditor_get_evidence_that_contains_transfers() {
+    let cluster = Cluster::start();
+    let build_alarm = |stream| {
+        let (peer, parcels, hashes) = (RegionId(0), vec![b"transfers".to_vec()], Vec::new());
+        let proof = ParcelProof { peer, stream, first_index: 0, parcels, hashes };
+        let (kind, proof) = (AlarmKind::InvalidHead, Some(AlarmProof::Parcels(proof)));
+        Alarm { region: RegionId(1), kind, evidence: Vec::new(), proof }.into()
+    };
+    cluster.lock_state("sg").alarms = [Stream::Holds, Stream::Outcomes].map(build_alarm).into();
+    for (credential, is_withheld) in
+        [("bank-1", true), ("treasury", true), ("operator", false), ("auditor", false)]
+    {
+        let alarms = cluster.create_client(credential).get_status("sg").await.unwrap().alarms;
+        let actual = alarms.iter().map(|it| (it.evidence.is_none(), it.is_evidence_withheld));
+        let expected = [(is_withheld, is_withheld), (false, false)];
+        assert_eq!(actual.collect::<Vec<_>>(), expected, "{credential}");
+    }
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ pub struct RegionState {
     pub accounts: BTreeMap<AccountId, Account>,
     pub leader: Option<u8>,
     pub checkpoint: u64,
+    pub alarms: Vec<Arc<Alarm>>,
     pub administration: Arc<Administration>,
     /// The heads of every checkpoint.
     pub heads: Vec<Head>,
@@ -138,7 +139,7 @@ impl Backend for MemoryBackend {
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
             links: vec![link],
-            alarms: Vec::new(),
+            alarms: state.alarms.clone(),
         }
     }
 
