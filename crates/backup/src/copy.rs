@@ -52,6 +52,9 @@ pub async fn copy_from_cluster(
 
 /// Copies the whole log in `data_directory`, whose replica must be stopped. Its last blocks may be
 /// uncommitted. They are included, because the replica may not know that they were acknowledged.
+///
+/// Logs are compared as in an election, by the term of their last entry and only then by length. A
+/// deposed leader's log can be the longest, and still lack what its successor acknowledged.
 pub fn copy_from_disk(
     archive: &mut Archive,
     data_directory: &Path,
@@ -60,13 +63,24 @@ pub fn copy_from_disk(
     let disk = FileSystemDisk::new(data_directory).context("the replica must be stopped")?;
     let (_, log) = Log::open(Arc::new(disk), LogOptions::default())
         .with_context(|| format!("cannot open the log in {data_directory:?}"))?;
-    let (last_height, backup_height) = (log.get_last_index(), archive.manifest.height);
-    ensure!(
-        last_height >= backup_height,
-        "the replica's log ends at height {last_height}, below the backup's {backup_height}"
-    );
+    let last_height = log.get_last_index();
+    let read_entry = |height| match (1..=last_height).contains(&height) {
+        true => log.read_entries(height, height + 1, 0).map(|mut entries| entries.pop()),
+        false => Ok(None),
+    };
     if let Some(last) = archive.read_last_entry()? {
-        check_continuation(&last, log.read_entries(last.index, last.index + 1, 0)?.first())?;
+        let last_term = read_entry(last_height)?.map_or(0, |entry| entry.term);
+        if (last_term, last_height) <= (last.term, last.index) {
+            return Ok(());
+        }
+        ensure!(
+            read_entry(last.index)?.as_ref() == Some(&last),
+            "the replica's log is from term {last_term}, and so more recent than the backup, but \
+             lacks the backup's last block, at height {} of term {}; keep this backup, start a new \
+             one from this disk in an empty directory, and extend that from every other disk",
+            last.index,
+            last.term
+        );
     }
     while archive.get_next_height() <= last_height {
         archive.append(log.read_entries(
@@ -110,5 +124,54 @@ impl Source<'_> {
         let duration = Duration::from_secs_f64(page.len() as f64 / self.bytes_per_second as f64);
         sleep_until(start_time + duration).await;
         Ok(LogPage::decode(&page)?.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_consensus::HardState;
+    use zledger_storage::Disk;
+    use zledger_types::{Genesis, Region, SigningKey};
+
+    use super::*;
+
+    /// Extends a new backup from one log after another, each given by the terms of its entries.
+    /// Returns the backup's terms, or the first error.
+    fn copy_logs(logs: &[&[u64]]) -> Result<Vec<u64>> {
+        let key = (&SigningKey::from_bytes(&[1; 32])).into();
+        let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys: vec![key] };
+        let directory = tempfile::tempdir()?;
+        let mut archive =
+            Archive::open_for_append(directory.path(), &Genesis::new(vec![region])?, "sg")?;
+        for terms in logs {
+            copy_from_disk(&mut archive, create_log(terms)?.path(), &|_, _| {})?;
+        }
+        let files = archive.read_files().collect::<Result<Vec<_>>>()?;
+        Ok(files.iter().flatten().map(|entry| entry.term).collect())
+    }
+
+    fn create_log(terms: &[u64]) -> Result<tempfile::TempDir> {
+        let directory = tempfile::tempdir()?;
+        let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(directory.path())?);
+        Log::format(&disk)?;
+        let (mut writer, _) = Log::open(disk, LogOptions::default())?;
+        let entries = (1..).zip(terms).map(|(index, &term)| Entry {
+            index,
+            term,
+            context: Default::default(),
+            payload: Default::default(),
+        });
+        let state = HardState { term: terms[terms.len() - 1], ..HardState::default() };
+        writer.append(&state, &entries.collect::<Vec<_>>())?;
+        writer.sync()?;
+        Ok(directory)
+    }
+
+    #[test]
+    fn most_recent_log_wins_over_a_longer_log_of_a_deposed_leader() {
+        let (deposed, successor): (&[u64], &[u64]) = (&[1, 1, 1, 1], &[1, 2, 2]);
+        assert_eq!(copy_logs(&[&[1], successor, deposed, &[1, 2]]).unwrap(), successor);
+        let error = copy_logs(&[deposed, successor]).unwrap_err().to_string();
+        assert!(error.contains("more recent than the backup"), "{error}");
     }
 }
