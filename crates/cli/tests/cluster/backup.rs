@@ -85,6 +85,24 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
     cluster.check_invariants().await;
 }
 
+/// A backup ends at the head that it is given, so a stale one would stall it without an error.
+#[tokio::test]
+async fn removed_leader_offers_no_head_to_a_backup() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let leader = cluster.list_leader_first("sg").await.remove(0);
+    let client = cluster.pin_client("operator", &leader);
+    wait_until("the leader has a head", async || client.get_certified_head("sg").await.is_ok())
+        .await;
+    cluster.run_json(&format!("admin remove-replica sg {}", leader.index)).await;
+    wait_until("the removed replica knows no leader", async || {
+        cluster.get_replica_status(&leader).await.is_some_and(|status| status.leader.is_none())
+    })
+    .await;
+    let error = client.get_certified_head("sg").await.unwrap_err();
+    assert!(matches!(error, zledger_client::Error::Unavailable(_)), "{error}");
+    back_up(&cluster).await;
+}
+
 #[tokio::test]
 async fn verification_refuses_a_damaged_shortened_or_rewritten_backup() {
     let cluster = TestCluster::start(&["sg"], 1).await;

@@ -6,12 +6,12 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use zledger_client::api::{OutcomeStatus, ProblemCode, Uuid};
+use zledger_client::api::{OutcomeStatus, ProblemCode, TreeName, Uuid};
 use zledger_client::{Client, ClientConfig, Error, Method};
 use zledger_config::{ClusterFile, Credential};
 use zledger_testbed::Isolation;
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
+use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 /// Has a new key in the directory `name` signed for `role`, and lists it in the cluster file.
 pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) -> Client {
@@ -144,6 +144,30 @@ async fn replica_that_missed_a_revocation_moves_no_money_for_the_credential() {
     let auditor = cluster.get_client("auditor");
     assert_eq!(auditor.lookup_transfers("sg", &[request.id], Some(1)).await.unwrap(), [None]);
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn replica_that_missed_a_revocation_reveals_no_transfer_that_it_has() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let request = build_transfer("sg:1:1", "sg:2:1", 10);
+    let height = cluster.send_transfer(&request).await.position.height;
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let [bank, auditor, operator] =
+        ["bank-1", "auditor", "operator"].map(|name| cluster.pin_client(name, &follower));
+    let read_proof = async |checkpoint| bank.get_proof("sg", request.id, None, checkpoint).await;
+    let proof = wait_for_value("the follower has a proof", async || read_proof(None).await.ok());
+    let checkpoint = proof.await.checkpoint;
+
+    // From now on, it cannot know whether any of the three credentials is revoked.
+    cluster.controller.isolate(&follower, Isolation::Full).await.unwrap();
+    let (proof, blocks, log) = tokio::join!(
+        read_proof(Some(checkpoint)),
+        auditor.get_page("sg", TreeName::Blocks, height, height),
+        operator.get_log_page("sg", height, height),
+    );
+    assert_eq!([proof.is_ok(), blocks.is_ok(), log.is_ok()], [false; 3]);
 }
 
 #[tokio::test]

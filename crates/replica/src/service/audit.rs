@@ -26,6 +26,8 @@ const MAX_PAGE_CHECKPOINT_COUNT: usize = 256;
 impl<P: Ports> Service<P> {
     /// Reads the highest head that the region's leader has certified. It needs no other region.
     pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, ServiceError> {
+        // A former leader that was removed or cut off would return its last head forever.
+        self.wait_until_current().await?;
         let leader = Address { region: self.context.region(), replica: self.get_leader() };
         match self.call(leader, Call::ReadCertifiedHead, LEADER_TIMEOUT_US).await? {
             CallResult::CertifiedHead(certified) => Ok(certified),
@@ -90,6 +92,9 @@ impl<P: Ports> Service<P> {
         tree: AuditTree,
         range: RangeInclusive<u64>,
     ) -> Result<Vec<u8>, ServiceError> {
+        if tree == AuditTree::Blocks {
+            self.wait_for_revocations().await?;
+        }
         self.wait_for_size(tree, *range.end()).await?;
         let history = &self.context.history;
         let page = self.ports.run_at_low_priority(|| match tree {
@@ -109,6 +114,12 @@ impl<P: Ports> Service<P> {
             AuditTree::Blocks => &files.blocks.tree,
             AuditTree::Checkpoints => &files.checkpoints.tree,
         }
+    }
+
+    /// Must precede a reply with transfers, even if this replica has them already. The caller's
+    /// credential is checked against this replica's state, which can lack its revocation.
+    pub(super) async fn wait_for_revocations(&self) -> Result<(), ServiceError> {
+        self.wait_until_current().await
     }
 
     /// Catches up if `tree` has fewer than `size` leaves here.

@@ -19,6 +19,7 @@ impl<P: Ports> Service<P> {
     /// empty and counts from 1. They are copied undecoded, on a thread that no transfer waits for.
     pub async fn read_log(&self, heights: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
         let (first, last) = heights.into_inner();
+        self.wait_for_revocations().await?;
         self.wait_for_size(AuditTree::Blocks, last).await?;
         let durable_height = self.context.consensus_status.lock().durable_index;
         let end = (last.min(durable_height) + 1).min(first + MAX_PAGE_ENTRY_COUNT);

@@ -86,7 +86,8 @@ impl<P: Ports> Service<P> {
         let known = self.context.history.get_view().global.get_checkpoint_number();
         if number.is_some() || known == 0 {
             let number = self.resolve_checkpoint(number).await?;
-            return Ok((number, prove(number).await?));
+            let ((), proof) = try_join(self.wait_for_revocations(), prove(number)).await?;
+            return Ok((number, proof));
         }
         let (latest, proof) = try_join(self.resolve_checkpoint(None), prove(known)).await?;
         Ok((latest, if latest == known { proof } else { prove(latest).await? }))
