@@ -35,9 +35,17 @@ impl Camt053Encoder {
 
     fn write_summary(&mut self, writer: &mut XmlWriter<'_>, summary: &StatementSummary) {
         (self.currency, self.is_closed) = (summary.currency.to_string(), summary.is_closed);
-        let start = summary.from.unwrap_or(Timestamp::UNIX_EPOCH).to_string();
-        let end = summary.to.filter(|_| summary.is_closed);
-        let end = end.map_or_else(|| format!("{:.3}", self.request_time), |end| end.to_string());
+        let start = summary.from.unwrap_or(Timestamp::UNIX_EPOCH);
+        // An importer books a closing balance as final, and reads no free text that says otherwise.
+        let (closing_code, end) = match summary.to.filter(|_| summary.is_closed) {
+            Some(end) => ("CLBD", end.to_string()),
+            None => {
+                let end =
+                    self.request_time.clamp(start, summary.to.unwrap_or(Timestamp::MAX).max(start));
+                ("ITBD", format!("{end:.3}"))
+            }
+        };
+        let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
         let id = hash_ids(&["camt.053", &summary.account, &start, &end, direction]);
         let id = Uuid::from(id).simple().to_string();
@@ -58,7 +66,7 @@ impl Camt053Encoder {
             writer.write_text("Ccy", &self.currency);
         });
         let opening = ("OPBD", &summary.opening_balance, &start);
-        for (code, amount, time) in [opening, ("CLBD", &summary.closing_balance, &end)] {
+        for (code, amount, time) in [opening, (closing_code, &summary.closing_balance, &end)] {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);

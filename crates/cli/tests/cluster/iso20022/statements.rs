@@ -84,7 +84,10 @@ async fn transfer_of_each_route_is_on_exactly_one_statement() {
             let command =
                 format!("account statement {account} --from {from} --to {to} --format camt053");
             assert_eq!(cluster.run_text(&command).await, camt);
+            assert!(camt.contains("<Cd>CLBD</Cd>"), "{camt}");
         }
     }
+    let interim = cluster.run_text("account statement sg:1:1 --format camt053").await;
+    assert!(interim.contains("<Cd>ITBD</Cd>") && !interim.contains("CLBD"), "{interim}");
     cluster.check_invariants().await;
 }
