@@ -2,7 +2,7 @@
 
 use std::{fmt::Write, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use zledger_client::{
     FeedQuery,
@@ -33,13 +33,10 @@ pub struct Arguments {
 /// Prints one event on each line, also with `--json`.
 pub fn run(Arguments { bank, region, cursor, follow, options }: Arguments) -> Result<()> {
     run_to_completion(async {
-        let session = options.open_session(&format!("bank-{bank}"))?;
-        let mut homes = session.cluster.regions.iter().filter(|it| it.1.banks.contains(&bank));
-        let region = (region.as_ref().or(homes.next().map(|(name, _)| name)))
-            .with_context(|| format!("the cluster file has no bank {bank}; pass --region"))?;
+        let (client, region) = options.open_sender_route(Some(bank), region).await?;
         let mut query = FeedQuery { cursor, bank: Some(bank), limit: Some(MAX_PAGE_ITEMS) };
         loop {
-            let page = session.client.get_events(region, &query).await?;
+            let page = client.get_events(&region, &query).await?;
             let mut text = String::new();
             for event in &page.events {
                 let line =

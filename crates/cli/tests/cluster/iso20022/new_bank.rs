@@ -85,6 +85,9 @@ async fn added_bank_works_in_every_region_under_load() {
         let events = cluster.get_client("auditor").get_events(region, &query).await.unwrap().events;
         assert_eq!(events.len(), 3, "expected a credit, a hold and its release: {events:?}");
     }
+    assert_eq!(cluster.run_text("events 900").await.matches(ACCOUNTS[1]).count(), 3);
+    // There is no report before the first checkpoint.
+    cluster.wait_for_checkpoint("sg", |_| true).await;
     assert!(cluster.run_text("reconcile --bank 900 --credential auditor").await.contains("900"));
     assert!(cluster.run_text("admin bank list").await.contains("NEWBDEFFXXX"));
     for (command, reason) in [
@@ -94,7 +97,6 @@ async fn added_bank_works_in_every_region_under_load() {
     ] {
         assert!(cluster.run_failing(command).await.contains(reason), "{command}");
     }
-    cluster.wait_for_checkpoint("sg", |_| true).await;
     cluster.run_json("audit export --cluster cluster.json --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
     cluster.check_invariants().await;
