@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TypeAlias
 from urllib.parse import urlsplit
 
+from . import iso20022
 from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record
 
 # Longer than a typical pause, so that a resumed replica answers the requests that it buffered.
@@ -83,7 +84,8 @@ class Client:
             async with asyncio.timeout(timeout_seconds):
                 await self._perform_exchange(exchange)
         except (OSError, EOFError) as error:
-            exchange.reply = {"transport_error": repr(error)}
+            if not exchange.is_truncated:
+                exchange.reply = {"transport_error": repr(error)}
         finally:
             exchange.end = self.get_time()
             self.record.exchanges.append(exchange)
@@ -92,18 +94,23 @@ class Client:
     async def _perform_exchange(self, exchange: Exchange) -> None:
         url = self._urls[exchange.region][exchange.replica]
         reader, writer = await self._get_connection(url, exchange.credential)
-        body = b"" if exchange.body is None else json.dumps(exchange.body).encode()
+        if exchange.path == iso20022.PATH:
+            content_type, body = "xml", iso20022.encode_message(exchange.body)
+        else:
+            content_type = "json"
+            body = b"" if exchange.body is None else json.dumps(exchange.body).encode()
         head = (
             f"{exchange.method} {exchange.path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n"
-            f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
+            f"Content-Type: application/{content_type}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         exchange.start, exchange.status = self.get_time(), NO_REPLY
         try:
             writer.write(head.encode() + body)
-            exchange.status, exchange.reply = await _read_response(reader)
+            await _read_response(reader, exchange)
         finally:
             idle = self._idle[url, exchange.credential]
-            if exchange.status != NO_REPLY and len(idle) < MAX_IDLE_CONNECTIONS:
+            is_complete = exchange.status != NO_REPLY and not exchange.is_truncated
+            if is_complete and len(idle) < MAX_IDLE_CONNECTIONS:
                 idle.append((reader, writer))
             else:
                 writer.transport.abort()
@@ -120,9 +127,20 @@ class Client:
         return await asyncio.open_connection(address.hostname, address.port, ssl=context)
 
 
-async def _read_response(reader: asyncio.StreamReader) -> tuple[int, Json]:
+async def _read_response(reader: asyncio.StreamReader, exchange: Exchange) -> None:
     status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
     headers = dict(line.lower().split(": ", 1) for line in lines)
-    body = await reader.readexactly(int(headers["content-length"]))
-    is_json = "json" in headers.get("content-type", "")
-    return int(status_line.split()[1]), json.loads(body) if is_json else body.decode()
+    status = int(status_line.split()[1])
+    if "content-length" in headers:
+        body = await reader.readexactly(int(headers["content-length"]))
+        is_json = headers.get("content-type", "").endswith(("/json", "+json"))
+        exchange.status, exchange.reply = status, json.loads(body) if is_json else body.decode()
+        return
+    exchange.status, exchange.is_truncated, chunks = status, True, []
+    try:
+        while size := int(await reader.readuntil(b"\r\n"), 16):
+            chunks.append((await reader.readexactly(size + 2))[:size])
+        await reader.readexactly(2)
+        exchange.is_truncated = False
+    finally:
+        exchange.reply = b"".join(chunks).decode(errors="replace")

@@ -15,7 +15,7 @@ COMMAND_TIMEOUT_SECONDS = 60
 
 
 class ClusterError(Exception):
-    """A `zledger dev` command failed, or the cluster did not make progress."""
+    """A `zledger` command failed, or the cluster did not make progress."""
 
 
 class Cluster:
@@ -58,16 +58,34 @@ class Cluster:
 
     async def run_command(self, name: str, *arguments: str) -> bytes:
         """Run `zledger dev NAME ARGUMENTS`, and return its output."""
-        process = await asyncio.create_subprocess_exec(
-            self._binary,
-            *("dev", name, "--dir", str(self.directory), *arguments),
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
-        )
-        output, error = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS)
-        if process.returncode:
-            raise ClusterError(f"`dev {name} {' '.join(arguments)}` failed: {error.decode()}")
+        return await self._require_success("dev", name, "--dir", str(self.directory), *arguments)
+
+    async def administer(self, *arguments: str) -> None:
+        """Run `zledger admin ARGUMENTS` as the operator."""
+        options = f"--cluster={self.directory}", f"--timeout={COMMAND_TIMEOUT_SECONDS // 2}"
+        await self._require_success("admin", *arguments, *options)
+
+    async def run_client(self, *arguments: str) -> tuple[int, bytes, str]:
+        """Run a client command, and return its exit code, output and error output."""
+        return await self._run_binary(*arguments, f"--cluster={self.directory}")
+
+    async def _require_success(self, *arguments: str) -> bytes:
+        exit_code, output, error = await self._run_binary(*arguments)
+        if exit_code:
+            raise ClusterError(f"`{' '.join(arguments)}` failed: {error}")
         return output
+
+    async def _run_binary(self, *arguments: str) -> tuple[int, bytes, str]:
+        process = await asyncio.create_subprocess_exec(
+            self._binary, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
+        )
+        try:
+            output, error = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS)
+        except TimeoutError as timeout:
+            process.kill()
+            message = f"`{' '.join(arguments)}` took over {COMMAND_TIMEOUT_SECONDS} s"
+            raise ClusterError(message) from timeout
+        return await process.wait(), output, error.decode()
 
     async def list_crashes(self) -> list[Json]:
         """Return the replicas that exited by themselves since the last start."""

@@ -1,6 +1,8 @@
 """Verifies receipts, proofs and signed notes as docs/formats.md specifies them."""
 
 import base64
+from collections.abc import Iterable
+from contextlib import suppress
 from hashlib import sha256
 
 from nacl.exceptions import BadSignatureError
@@ -13,6 +15,7 @@ from .formats import (
     Channel,
     Checkpoint,
     Head,
+    MemberSet,
     Proof,
     Receipt,
     Signature,
@@ -29,38 +32,63 @@ ENDINGS_BY_DECISION = {"credit": "release", "refusal": "refund"}
 
 
 class TrustRoot:
-    """The replicas' public keys and the ledger id."""
+    """The ledger id, and each region's chain of member sets."""
 
-    def __init__(self, document: Json) -> None:
-        """Read the contents of `trust-root.json`."""
-        self._keys = {
+    def __init__(self, document: Json, member_sets: Iterable[MemberSet] = ()) -> None:
+        """Read the contents of `trust-root.json`, and add each valid one of `member_sets`."""
+        keys = {
             region["name"]: [bytes.fromhex(key) for key in region["replica_keys"]]
             for region in document["regions"]
         }
-        fields = [bytes([document["version"]]), encode_integer(len(self._keys))]
+        fields = [bytes([document["version"]]), encode_integer(len(keys))]
         for region in document["regions"]:
-            name, banks, keys = region["name"].encode(), region["banks"], self._keys[region["name"]]
+            name, banks = region["name"].encode(), region["banks"]
             fields += [encode_integer(len(name)), name, *map(encode_integer, [len(banks), *banks])]
-            fields += [encode_integer(len(keys)), *keys]
+            fields += [encode_integer(len(keys[region["name"]])), *keys[region["name"]]]
         self.ledger_id = hash_value(GENESIS_TAG, b"".join(fields))
+        self._chains = {
+            name: [MemberSet(name, 0, b"", 0, dict(enumerate(items)), self.ledger_id, [])]
+            for name, items in keys.items()
+        }
+        for member_set in member_sets:
+            with suppress(EvidenceError):
+                self.add_member_set(member_set)
 
-    def verify_receipt(self, receipt: Receipt) -> None:
-        """Verify that a replica signed the header, and that the events are in its block."""
-        self._verify_signed_hash(receipt.header.region, receipt.signature, receipt.header.hash)
+    def add_member_set(self, new: MemberSet) -> None:
+        """Verify that `new` is a known set, or the endorsed successor of the latest one."""
+        chain = self._chains[new.region]
+        if not 1 <= new.number <= len(chain):
+            raise EvidenceError(f"{new.region}'s set {new.number} follows set {len(chain) - 1}")
+        old = chain[new.number - 1]
+        if new.previous != old.hash or new.height <= old.height:
+            raise EvidenceError(f"{new} does not extend {old}")
+        self._verify_majority(old, new.signatures, new.hash)
+        if new.number == len(chain):
+            chain.append(new)
+        elif new.hash != chain[new.number].hash:
+            raise EvidenceError(f"{new} forks from {chain[new.number]}")
+
+    def verify_receipt(self, receipt: Receipt) -> bytes:
+        """Verify the events' range proof and the header's signature, and return the signing key."""
+        header, signature = receipt.header, receipt.signature
         leaves = [chained.hash for chained in receipt.events]
-        first_index = receipt.events[0].position.event_index
-        verify_range(leaves, first_index, receipt.path, *receipt.header.events)
+        verify_range(leaves, receipt.events[0].position.event_index, receipt.path, *header.events)
+        sets, message = (
+            self._list_sets(header.region, header.height),
+            self._encode_message(header.hash),
+        )
+        for key in dict.fromkeys(member_set.keys.get(signature.replica) for member_set in sets):
+            if key and _is_signed(key, message, signature.value):
+                return key
+        raise EvidenceError(f"the signature of {header.region}-{signature.replica} is bad")
 
     def verify_head(self, head: Head) -> None:
-        """Verify that a majority of the region's replicas signed `head`."""
-        signers = [signature.replica for signature in head.signatures]
-        if signers != sorted(set(signers)) or 2 * len(signers) <= len(self._keys[head.region]):
-            raise EvidenceError(f"the signers {signers} of {head.region}'s head are no majority")
-        for signature in head.signatures:
-            self._verify_signed_hash(head.region, signature, head.hash)
+        """Verify that a majority of the member set at its height signed `head`."""
+        member_set = self._list_sets(head.region, head.blocks.size)[0]
+        self._verify_majority(member_set, head.signatures, head.hash)
 
     def verify_note(self, note: str, number: int, root: bytes) -> None:
-        """Verify a C2SP signed note of checkpoint `number` with `root`."""
+        """Verify a C2SP signed note of checkpoint `number` with `root`, by a key of any set."""
         origin = f"zledger/{self.ledger_id.hex()}"
         text = f"{origin}\n{number}\n{base64.b64encode(root).decode()}\n"
         lines = note.removeprefix(text + "\n").splitlines()
@@ -69,20 +97,42 @@ class TrustRoot:
         for line in lines:
             _, name, encoded = line.split(" ")
             region, replica = name.removeprefix(origin + "/").split("/")
-            key, blob = self._keys[region][int(replica)], base64.b64decode(encoded)
-            if blob[:4] != sha256(f"{name}\n".encode() + ED25519_NOTE_KEY_TYPE + key).digest()[:4]:
-                raise EvidenceError(f"the key id {blob[:4].hex()} is not that of {name}")
-            self._verify_signature(region, Signature(int(replica), blob[4:]), text.encode())
+            keys = {member_set.keys[int(replica)] for member_set in self._chains[region]}
+            prefix, blob = f"{name}\n".encode() + ED25519_NOTE_KEY_TYPE, base64.b64decode(encoded)
+            key = next((k for k in keys if sha256(prefix + k).digest()[:4] == blob[:4]), None)
+            if not key or not _is_signed(key, text.encode(), blob[4:]):
+                raise EvidenceError(f"the key id {blob[:4].hex()} or signature of {name} is bad")
 
-    def _verify_signed_hash(self, region: str, signature: Signature, value_hash: bytes) -> None:
-        message = bytes([SIGNED_MESSAGE_TAG, VERSION]) + self.ledger_id + value_hash
-        self._verify_signature(region, signature, message)
+    def get_keys(self, region: str, number: int) -> Iterable[bytes]:
+        """Return the keys of the set with `number`; -1 is the latest."""
+        return self._chains[region][number].keys.values()
 
-    def _verify_signature(self, region: str, signature: Signature, message: bytes) -> None:
-        try:
-            VerifyKey(self._keys[region][signature.replica]).verify(message, signature.value)
-        except (BadSignatureError, IndexError) as error:
-            raise EvidenceError(f"the signature of {region}-{signature.replica} is bad") from error
+    def _list_sets(self, region: str, height: int) -> list[MemberSet]:
+        """Return the set at `height`, and the later ones."""
+        chain = self._chains[region]
+        return chain[sum(member_set.height < height for member_set in chain[1:]) :]
+
+    def _encode_message(self, value_hash: bytes) -> bytes:
+        return bytes([SIGNED_MESSAGE_TAG, VERSION]) + self.ledger_id + value_hash
+
+    def _verify_majority(
+        self, voters: MemberSet, signatures: list[Signature], value_hash: bytes
+    ) -> None:
+        signers = [signature.replica for signature in signatures]
+        if signers != sorted(set(signers)) or 2 * len(signers) <= len(voters.keys):
+            raise EvidenceError(f"the signers {signers} are no majority of {voters.region}")
+        for replica, value in signatures:
+            key = voters.keys.get(replica)
+            if not key or not _is_signed(key, self._encode_message(value_hash), value):
+                raise EvidenceError(f"the signature of {voters.region}-{replica} is bad")
+
+
+def _is_signed(key: bytes, message: bytes, signature: bytes) -> bool:
+    try:
+        VerifyKey(key).verify(message, signature)
+    except BadSignatureError:
+        return False
+    return True
 
 
 def list_steps(proof: Proof) -> list[Json]:

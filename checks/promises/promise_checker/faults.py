@@ -15,6 +15,7 @@ from .client import Call, Client
 from .cluster import Cluster, ClusterError
 from .progress import list_missing_progress
 from .record import Fault, Window
+from .workload import send_until_answered
 
 PROGRESS_TIMEOUT_SECONDS = 60
 PROBE_TIMEOUT_SECONDS = 1
@@ -31,6 +32,11 @@ class _Injector:
     async def run_command(self, *arguments: str) -> None:
         start = self.client.get_time()
         await self.cluster.run_command(*arguments)
+        self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
+
+    async def administer(self, *arguments: str) -> None:
+        start = self.client.get_time()
+        await self.cluster.administer(*arguments)
         self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
 
     async def hold_window(self, kind: str, region: str, replica: int | None = None) -> None:
@@ -78,6 +84,9 @@ class RegionFaults(_Injector):
             self._roll_back_quorum_member,
             self._kill_region,
             self._interrupt_catch_up,
+            self._rotate_keys,
+            self._transfer_leadership,
+            self._rotate_key_then_restore,
         ]
         random.Random(self.client.record.seed).shuffle(episodes)
         required = episodes[self.client.regions.index(self._region) :: len(self.client.regions)]
@@ -195,6 +204,29 @@ class RegionFaults(_Injector):
             await asyncio.sleep(self.random.uniform(0, 0.4))
             victims = self.random.sample(replicas, self.random.randint(1, len(replicas)))
             await self.apply_fault("restart", victims)
+
+    async def _rotate_key(self, replica: int) -> None:
+        await self.administer("rotate-key", self._region, str(replica))
+        await send_until_answered(self.client, Call("auditor", self._region, "/v1/member-sets"))
+
+    async def _rotate_keys(self, replicas: list[int]) -> None:
+        """Rotate the keys of a majority, the leader's first, so that every head needs a new key."""
+        for replica in replicas[: len(replicas) - self._minority]:
+            await self._rotate_key(replica)
+
+    async def _transfer_leadership(self, replicas: list[int]) -> None:
+        for replica in replicas[1:3]:
+            await self.administer("transfer-leadership", self._region, str(replica))
+            await asyncio.sleep(self.random.uniform(0, 0.5))
+
+    async def _rotate_key_then_restore(self, replicas: list[int]) -> None:
+        """Give a replica a disk from before its rotation, whose member set has an erased key."""
+        target = self.random.choice(replicas[:2])
+        await self.apply_fault("save-disk", [target])
+        await self.wait_until_ready()
+        await self._rotate_key(target)
+        await self.apply_fault(self.random.choice(("wipe", "restore-disk")), [target])
+        await self._hold_region("minority_down")
 
     async def _kill_region(self, replicas: list[int]) -> None:
         await self.apply_fault("kill", replicas)

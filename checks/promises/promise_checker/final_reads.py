@@ -7,10 +7,12 @@ a balance.
 
 import asyncio
 from collections.abc import Iterable
+from itertools import cycle
 
 from .client import Call, Client
 from .cluster import ClusterError
 from .history import Key, build_history, get_region
+from .readers import STATEMENT_FORMATS, build_statement_call, get_current_period
 from .record import Exchange
 from .workload import send_until_answered
 
@@ -19,9 +21,10 @@ LOOKUP_SIZE = 2_000
 RESOLUTION_TIMEOUT_SECONDS = 120
 
 
-async def read_final_state(client: Client) -> None:
-    """Record the final answer to every write, every balance, and every checkpoint."""
+async def read_final_state(client: Client, first_period: int) -> None:
+    """Record the final answer to every write, and every balance, feed, statement and checkpoint."""
     await _resend_writes(client)
+    await _read_missing_receipts(client)
     await _wait_until_resolved(client)
     client.is_final = True
     history = build_history(client.record)
@@ -35,6 +38,9 @@ async def read_final_state(client: Client) -> None:
     payees = {key: history.first_events[key].event.request.credit_account for key in held}
     destinations = [key._replace(region=get_region(payee)) for key, payee in payees.items()]
     await _send_calls(client, map(_build_proof_call, destinations))
+    await _read_feeds(client)
+    await _read_statements(client, accounts, range(first_period, get_current_period() + 1))
+    await _send_calls(client, [Call("auditor", r, "/v1/member-sets") for r in client.regions])
     await _read_checkpoints(client, recorded[0])
 
 
@@ -56,11 +62,48 @@ async def _resend_writes(client: Client) -> None:
         if attempts[0].request.kind != "transfer" or not any(
             attempt.result for attempt in attempts
         ):
-            for attempt in {a.request: a for a in attempts if a.may_have_effect}.values():
+            resendable = [
+                a for a in attempts if a.may_have_effect and a.exchange.get_route() == "json"
+            ]
+            for attempt in {attempt.request: attempt for attempt in resendable}.values():
                 path = attempt.exchange.path.partition("/batch")[0]
                 calls.append(
                     Call(attempt.exchange.credential, key.region, path, attempt.body, "POST")
                 )
+    await _send_calls(client, calls)
+
+
+async def _read_missing_receipts(client: Client) -> None:
+    """Read the transfers for which no reply had a receipt, as in a pacs.002 or an import."""
+    history = build_history(client.record)
+    keys = [key for key in history.list_transfers() if key not in history.first_events]
+    await _send_calls(client, [Call(k.sender, k.region, f"/v1/transfers/{k.id}") for k in keys])
+
+
+async def _read_feeds(client: Client) -> None:
+    """Read each bank's whole feed from every replica."""
+    calls = [
+        Call(f"bank-{bank}", region, "/v1/events?format=ndjson")
+        for region, banks in client.banks.items()
+        for bank in banks
+    ]
+    for replica in range(client.replica_count):
+        await _send_calls(client, calls, replica)
+
+
+async def _read_statements(client: Client, accounts: list[str], periods: range) -> None:
+    """Read each account's statement of each period, and again each one that the load pulled."""
+    formats = cycle(STATEMENT_FORMATS)
+    calls = [
+        build_statement_call(account, period, name, **({"limit": 8192} if name == "json" else {}))
+        for account in accounts
+        for period, name in zip(periods, formats, strict=False)
+    ]
+    calls += {
+        Call(exchange.credential, exchange.region, exchange.path)
+        for exchange in client.record.exchanges
+        if "/statement?from=" in exchange.path
+    }
     await _send_calls(client, calls)
 
 

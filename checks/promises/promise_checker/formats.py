@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
+from .iso20022 import remove_digest
 from .merkle import EvidenceError, hash_leaf
 from .money import CURRENCIES_BY_NUMBER
 
@@ -14,6 +15,7 @@ T = TypeVar("T")
 VERSION = 1
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
+MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
 REASONS = (
     "insufficient_funds",
     "account_not_found",
@@ -168,6 +170,18 @@ class Proof(NamedTuple):
     outcome: OutcomeProof | None
 
 
+class MemberSet(NamedTuple):
+    """A region's voters for the blocks above `height`, with its predecessor's signatures."""
+
+    region: str
+    number: int
+    previous: bytes
+    height: int
+    keys: dict[int, bytes]
+    hash: bytes
+    signatures: list[Signature]
+
+
 def encode_integer(value: int) -> bytes:
     """Return `value` as unsigned LEB128."""
     rest, low_bits = divmod(value, 0x80)
@@ -197,6 +211,12 @@ def decode_proof(text: str, regions: Sequence[str]) -> Proof:
     checkpoint, path = reader.read_checkpoint(), reader.read_path()
     steps, outcome = reader.read_list(reader.read_step), reader.read_optional(reader.read_outcome)
     return reader.finish_value(Proof(checkpoint, path, steps, outcome))
+
+
+def decode_member_set(text: str, regions: Sequence[str]) -> MemberSet:
+    """Decode a base64 endorsed member set, without verifying it."""
+    reader = _Reader(text, ENDORSED_MEMBER_SET_TAG, regions)
+    return reader.finish_value(reader.read_member_set())
 
 
 class _Reader:
@@ -292,7 +312,7 @@ class _Reader:
             credit_account=self.read_account(),
             amount=self.read_integer(),
             currency=self.read_currency(),
-            reference=self.read_optional(self.read_string),
+            reference=remove_digest(self.read_optional(self.read_string)),
             deadline_ms=self.read_optional(self.read_integer),
         )
 
@@ -397,6 +417,23 @@ class _Reader:
             channels=dict(zip(self.regions, self.read_list(self.read_channel), strict=True)),
             checkpoints=self.read_tree_head(),
             hash=self.hash_since(start, HEAD_TAG),
+            signatures=self.read_list(self.read_signature),
+        )
+
+    def read_member(self) -> tuple[int, bytes, bool]:
+        replica, key, is_voter = self.read_byte(), self.read_bytes(32), self.read_bool()
+        _endpoints = self.read_optional(lambda: [self.read_string() for _ in range(3)])
+        return replica, key, is_voter
+
+    def read_member_set(self) -> MemberSet:
+        start = self.offset
+        return MemberSet(
+            region=self.read_region(),
+            number=self.read_integer(),
+            previous=self.read_hash(),
+            height=self.read_integer(),
+            keys={i: key for i, key, is_voter in self.read_list(self.read_member) if is_voter},
+            hash=self.hash_since(start, MEMBER_SET_TAG),
             signatures=self.read_list(self.read_signature),
         )
 

@@ -10,21 +10,25 @@ from operator import attrgetter
 from typing import NamedTuple
 from urllib.parse import parse_qsl, urlsplit
 
+from . import iso20022
 from .formats import (
     STATUS_CHANGES,
     ChainedEvent,
+    MemberSet,
     Position,
     Proof,
     Receipt,
     Request,
+    decode_member_set,
     decode_proof,
     decode_receipt,
 )
 from .merkle import EvidenceError
 from .money import parse_amount
-from .record import NO_REPLY, Exchange, Json, Record, Window
+from .record import IMPORT_METHOD, NO_REPLY, Exchange, Json, Record, Window
 
 FIRST_EVENT_KINDS = ("applied", "rejection", "hold")
+UNRECORDED_RESULTS = ("id_conflict", "not_sent", "unknown")
 
 
 class Key(NamedTuple):
@@ -36,7 +40,7 @@ class Key(NamedTuple):
 
 
 class Attempt(NamedTuple):
-    """One write in one exchange. `result` is its recorded outcome, if the reply has one."""
+    """One write in one exchange. `result` is its recorded outcome, if a JSON reply has one."""
 
     exchange: Exchange
     body: Json
@@ -52,6 +56,18 @@ class TransferRead(NamedTuple):
     exchange: Exchange
     key: Key
     result: Json
+
+
+class StatusReport(NamedTuple):
+    """A status without a receipt: the codes in a pacs.002, or an imported row's status and reason.
+
+    `request` is None in the answer to a pacs.028.
+    """
+
+    exchange: Exchange
+    key: Key
+    request: Request | None
+    status: str | tuple[str, str | None]
 
 
 class AccountRead(NamedTuple):
@@ -71,6 +87,8 @@ class History:
     attempts: dict[Key, list[Attempt]] = field(default_factory=dict)
     openings: list[Attempt] = field(default_factory=list)  # The only writes without an id.
     transfer_reads: list[TransferRead] = field(default_factory=list)
+    status_reports: list[StatusReport] = field(default_factory=list)
+    member_sets: list[tuple[Exchange, MemberSet]] = field(default_factory=list)
     local_reads: list[AccountRead] = field(default_factory=list)
     remote_reads: list[AccountRead] = field(default_factory=list)
     checkpoint_reads: list[Exchange] = field(default_factory=list)
@@ -81,6 +99,10 @@ class History:
     sightings: list[tuple[Exchange, ChainedEvent]] = field(default_factory=list)
     chains: dict[str, dict[Position, ChainedEvent]] = field(default_factory=dict)
     first_events: dict[Key, ChainedEvent] = field(default_factory=dict)
+
+    def is_complete(self) -> bool:
+        """Return whether every event is known. The checkpoints are read after all events."""
+        return any(exchange.is_final for exchange in reversed(self.checkpoint_reads))
 
     def list_attempts(self) -> Iterator[Attempt]:
         """Yield every attempt of every write."""
@@ -150,9 +172,13 @@ def _is_outcome_unknown(exchange: Exchange) -> bool:
     )
 
 
+def parse_time(text: str) -> int:
+    """Return an RFC 3339 time in Unix milliseconds."""
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
 def parse_transfer(body: Json) -> Request:
     """Return the content of a transfer in a request or a reply."""
-    deadline = datetime.fromisoformat(body["deadline"]) if "deadline" in body else None
     return Request(
         "transfer",
         body["debit_account"],
@@ -160,8 +186,8 @@ def parse_transfer(body: Json) -> Request:
         body["credit_account"],
         parse_amount(body["amount"], body["currency"]),
         body["currency"],
-        body.get("reference"),
-        round(deadline.timestamp() * 1000) if deadline else None,
+        iso20022.remove_digest(body.get("reference")),
+        parse_time(body["deadline"]) if "deadline" in body else None,
     )
 
 
@@ -174,7 +200,7 @@ def build_history(record: Record) -> History:
             _add_exchange(history, exchange)
             if exchange.status == 200 and isinstance(exchange.reply, dict):
                 _add_receipts(history, exchange)
-        except (EvidenceError, KeyError, TypeError, ValueError) as error:
+        except (EvidenceError, KeyError, SyntaxError, TypeError, ValueError) as error:
             history.malformed.append(f"{exchange}: {error!r}")
     chains: defaultdict[str, dict[Position, ChainedEvent]] = defaultdict(dict)
     for _, chained in history.sightings:
@@ -187,7 +213,11 @@ def build_history(record: Record) -> History:
 
 def _add_exchange(history: History, exchange: Exchange) -> None:
     path = urlsplit(exchange.path).path
-    if exchange.method == "POST" and not path.endswith("/lookup"):
+    if exchange.method == IMPORT_METHOD:
+        _add_import(history, exchange)
+    elif path == iso20022.PATH:
+        _add_message(history, exchange)
+    elif exchange.method == "POST" and not path.endswith("/lookup"):
         _add_attempts(history, exchange, path)
     elif exchange.status in (200, 404):
         _add_read(history, exchange, path)
@@ -204,13 +234,14 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
         ):
             key = Key(exchange.region, exchange.credential, transfer_id)
             history.transfer_reads.append(TransferRead(exchange, key, result))
-    elif match := re.fullmatch(r"/v1/accounts/(.+)", path):
+    elif match := re.fullmatch(r"/v1/accounts/([^/]+)", path):
         is_local = get_region(match[1]) == exchange.region
         reads = history.local_reads if is_local else history.remote_reads
         reads.append(AccountRead(exchange, {match[1]: reply}))
     elif match := re.fullmatch(r"/v1/transfers/([^/]+)(/proof)?", path):
         key = find_key(history, exchange, match[1])
-        if not match[2]:
+        # A 404 may also mean that the transfer is hidden from this bank.
+        if not match[2] and (reply or exchange.credential in ("auditor", key.sender)):
             history.transfer_reads.append(TransferRead(exchange, key, reply))
         elif reply:
             proof = decode_proof(reply["proof"], history.regions)
@@ -218,6 +249,49 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
             history.sightings += [(exchange, step.chained) for step in proof.steps]
     elif reply and path.startswith("/v1/checkpoints/"):
         history.checkpoint_reads.append(exchange)
+    elif reply and path == "/v1/member-sets":
+        sets = [decode_member_set(text, history.regions) for text in reply["sets"]]
+        history.member_sets += [(exchange, member_set) for member_set in sets]
+
+
+def _add_message(history: History, exchange: Exchange) -> None:
+    items = exchange.body.get("items", [])
+    ids = exchange.body.get("ids") or [item["id"] for item in items]
+    if exchange.status != 200:
+        for item in items:
+            _add_item(
+                history, exchange, item, "unknown" if _is_outcome_unknown(exchange) else "not_sent"
+            )
+        return
+    codes = iso20022.decode_statuses(exchange.reply, ids)
+    for item, code in zip(items, codes, strict=False):
+        _add_item(
+            history, exchange, item, "id_conflict" if code == iso20022.DUPLICATE_CODE else code
+        )
+    for uetr, code in [] if items else zip(ids, codes, strict=True):
+        key = Key(exchange.region, exchange.credential, uetr)
+        history.status_reports.append(StatusReport(exchange, key, None, code))
+
+
+def _add_import(history: History, exchange: Exchange) -> None:
+    for item, row in zip(exchange.body["items"], exchange.reply["results"], strict=True):
+        if parse_transfer(row) != parse_transfer(item):
+            raise ValueError(f"the row {item} was understood as {row}")
+        is_recorded = row["status"] not in UNRECORDED_RESULTS
+        status = (row["status"], row.get("reason")) if is_recorded else row["status"]
+        _add_item(history, exchange, item, status)
+
+
+def _add_item(
+    history: History, exchange: Exchange, body: Json, status: str | tuple[str, str | None]
+) -> None:
+    """Add a payment or a row. `status` is one of `UNRECORDED_RESULTS`, or the reported outcome."""
+    request = parse_transfer(body)
+    key, may_have_effect = get_key(request), status not in ("id_conflict", "not_sent")
+    attempt = Attempt(exchange, body, request, None, status == "id_conflict", may_have_effect)
+    history.attempts.setdefault(key, []).append(attempt)
+    if status not in UNRECORDED_RESULTS:
+        history.status_reports.append(StatusReport(exchange, key, request, status))
 
 
 def find_key(history: History, exchange: Exchange, transfer_id: str) -> Key:

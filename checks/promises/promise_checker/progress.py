@@ -8,9 +8,11 @@ from collections.abc import Iterable
 
 from .record import Exchange, Window
 
+# The last segments of the paths that a region must serve while it is cut off.
+REPORT_NAMES = {"events", "statement", "reconciliation"}
 REQUIRED_PROGRESS = {
     "minority_down": {"settled transfer", "local read"},
-    "outage": {"settled transfer", "held transfer", "local read", "remote read"},
+    "outage": {"settled transfer", "held transfer", "local read", "remote read"} | REPORT_NAMES,
     "partial_outage": {"new checkpoints"},
     "recovery": {"ready"},
 }
@@ -27,6 +29,8 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
             continue
         if exchange.is_first_attempt:
             observed.add(f"{exchange.reply['status']} transfer")
+        elif (name := exchange.path.partition("?")[0].rpartition("/")[2]) in REPORT_NAMES:
+            observed.add(name)
         elif exchange.method == "GET" and exchange.path.startswith("/v1/accounts/"):
             observed.add("remote read" if "checkpoint" in exchange.reply else "local read")
         elif exchange.path == "/v1/checkpoints/latest":

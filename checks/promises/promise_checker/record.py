@@ -15,6 +15,9 @@ Json: TypeAlias = Any
 # Values of `Exchange.status` when there is no HTTP reply.
 NO_REPLY = 0
 NOT_SENT = -1
+# A run of `zledger transfer import` has this method, and chooses its replicas itself.
+IMPORT_METHOD = "IMPORT"
+ANY_REPLICA = -1
 
 
 @dataclass
@@ -34,6 +37,13 @@ class Exchange:
     is_final: bool = False  # Sent after the load and all faults ended.
     expected_status: int | None = None  # Set for a deliberately invalid request.
     is_first_attempt: bool = False  # Carries an id that was never sent before.
+    is_truncated: bool = False  # `reply` is the part of a stream that arrived before it broke.
+
+    def get_route(self) -> str:
+        """Return how a transfer was sent: `json`, `iso20022` or `import`."""
+        if self.method == IMPORT_METHOD:
+            return "import"
+        return "iso20022" if self.path == "/v1/iso20022" else "json"
 
     def __str__(self) -> str:
         """Identify the exchange in a violation message."""
@@ -45,7 +55,7 @@ class Exchange:
 
 @dataclass
 class Fault:
-    """One `zledger dev` command."""
+    """One `zledger dev` or `zledger admin` command."""
 
     start: float
     end: float

@@ -7,6 +7,8 @@ from .client import Call, Client
 from .cluster import Cluster, ClusterError
 from .faults import LinkFaults, RegionFaults
 from .final_reads import read_final_state
+from .iso20022 import SETTLEMENT_ACCOUNT_NUMBER, SETTLEMENT_CURRENCY, format_bic
+from .readers import follow_feed, get_current_period
 from .record import Record
 from .workload import Workload, send_until_answered
 
@@ -17,6 +19,8 @@ async def record_run(cluster: Cluster, record: Record, seconds: float, rate: flo
         await cluster.start_processes()
         record.trust_root = json.loads((cluster.directory / "trust-root.json").read_text())
         client = Client(cluster.directory, record)
+        first_period = get_current_period()
+        await _register_banks(cluster, client)
         await _run_load(cluster, client, seconds, rate)
         client.close_connections()
         await cluster.start_processes()
@@ -24,7 +28,7 @@ async def record_run(cluster: Cluster, record: Record, seconds: float, rate: flo
         # Each proof of a cross-region transfer takes a round trip.
         await cluster.run_command("set-link", "--rtt-ms=5")
         try:
-            await read_final_state(client)
+            await read_final_state(client, first_period)
         finally:
             client.close_connections()
             record.crashes += await cluster.list_crashes()
@@ -34,12 +38,22 @@ async def record_run(cluster: Cluster, record: Record, seconds: float, rate: flo
         await cluster.stop_processes()
 
 
+async def _register_banks(cluster: Cluster, client: Client) -> None:
+    for region, banks in client.banks.items():
+        for bank in banks:
+            account = f"{SETTLEMENT_CURRENCY}={region}:{bank}:{SETTLEMENT_ACCOUNT_NUMBER}"
+            options = f"--bic={format_bic(bank)}", f"--settlement-account={account}"
+            await cluster.administer("bank", "set", str(bank), *options)
+
+
 async def _run_load(cluster: Cluster, client: Client, seconds: float, rate: float) -> None:
-    workload = Workload(client, client.record.seed)
+    workload = Workload(cluster, client, client.record.seed)
     await asyncio.gather(*map(workload.open_accounts, client.regions))
     async with asyncio.TaskGroup() as group:
         for region in client.regions:
             group.create_task(workload.run_region(region, rate))
+            for bank in client.banks[region]:
+                group.create_task(follow_feed(client, region, bank, lambda: workload.is_stopped))
         try:
             await _inject_faults(cluster, client, client.get_time() + seconds)
         except* ClusterError as errors:

@@ -13,11 +13,13 @@ from datetime import UTC, datetime, timedelta
 from itertools import count
 from uuid import UUID
 
+from . import imports, iso20022
 from .client import Call, Client
-from .cluster import ClusterError
+from .cluster import Cluster, ClusterError
 from .formats import STATUS_CHANGES
 from .history import get_owner, get_region
 from .money import format_amount
+from .readers import pull_statement
 from .record import Exchange, Json
 
 STABLE_ACCOUNT_COUNT = 6  # For each bank. The first of each currency is hot.
@@ -40,7 +42,7 @@ async def send_until_answered(client: Client, call: Call, replica: int | None = 
     for attempt in count(len(client.record.exchanges)):
         index = attempt % client.replica_count if replica is None else replica
         exchange = await client.send_call(call, index)
-        if exchange.status in (200, 404, 409):
+        if exchange.status in (200, 404, 409) and not exchange.is_truncated:
             return exchange
         if client.get_time() > deadline:
             break
@@ -51,9 +53,10 @@ async def send_until_answered(client: Client, call: Call, replica: int | None = 
 class Workload:
     """Generates the requests of all banks, the treasury and the auditor."""
 
-    def __init__(self, client: Client, seed: int) -> None:
+    def __init__(self, cluster: Cluster, client: Client, seed: int) -> None:
         """Choose the accounts without opening them."""
         self.is_stopped = False
+        self._cluster = cluster
         self._client = client
         self._random = random.Random(f"workload {seed}")
         self._numbers = count(1_000)
@@ -68,6 +71,8 @@ class Workload:
         }
         self._volatile: dict[str, list[str]] = {region: [] for region in client.regions}
         self._transfers: dict[str, list[Json]] = {region: [] for region in client.regions}
+        # A JSON transfer cannot have a payment's digest, so it never resends one of these.
+        self._payments: dict[str, list[Json]] = {region: [] for region in client.regions}
 
     async def open_accounts(self, region: str) -> None:
         """Open and fund the stable accounts of `region`, and send its first transfer."""
@@ -97,6 +102,9 @@ class Workload:
             self._send_batch: 2,
             self._send_racing_copies: 2,
             self._resend_transfer: 4,
+            self._send_payments: 4,
+            self._query_payments: 2,
+            self._import_transfers: 0.5,
             self._change_supply: 2,
             self._change_account: 3,
             self._send_invalid_request: 1,
@@ -106,6 +114,9 @@ class Workload:
             self._read_remote_account: 14,
             self._read_proof: 3,
             self._read_report: 7,
+            self._read_bank_report: 1,
+            self._read_statement: 2,
+            self._read_as_other_bank: 5,
         }
         in_flight: set[asyncio.Task[None]] = set()
 
@@ -137,26 +148,33 @@ class Workload:
         accounts = [a for a in self._stable[region] if currency in (None, get_currency(a))]
         return accounts[0] if self._draw_chance(0.3) else self._random.choice(accounts)
 
-    def _draw_transfer(self, debit_account: str) -> Json:
+    def _draw_bank_accounts(self, region: str) -> list[str]:
+        owner = get_owner(self._draw_account(region))
+        return [account for account in self._stable[region] if get_owner(account) == owner]
+
+    def _draw_content(self, debit_account: str) -> Json:
         region, currency = get_region(debit_account), get_currency(debit_account)
         destination = self._draw_other_region(region) if self._draw_chance(0.4) else region
         credit_account = debit_account
         while credit_account == debit_account:
             credit_account = self._draw_account(destination, currency)
         amount = 10**12 if self._draw_chance(0.03) else self._random.randint(1, MAX_AMOUNT)
-        transfer = {
+        return {
             "id": self._draw_id(),
             "debit_account": debit_account,
             "credit_account": credit_account,
             "amount": format_amount(amount, currency),
             "currency": currency,
         }
+
+    def _draw_transfer(self, debit_account: str) -> Json:
+        transfer = self._draw_content(debit_account)
         if self._draw_chance(0.2):
             transfer["reference"] = f"Rechnung Nº {self._random.getrandbits(20)}"
         if self._draw_chance(0.15):
             deadline = datetime.now(UTC) + timedelta(seconds=self._random.uniform(-0.5, 3))
             transfer["deadline"] = deadline.isoformat(timespec="milliseconds")
-        self._transfers[region].append(transfer)
+        self._transfers[get_region(debit_account)].append(transfer)
         return transfer
 
     def _draw_earlier_transfer(self, region: str) -> Json:
@@ -184,9 +202,8 @@ class Workload:
 
     async def _send_batch(self, region: str) -> None:
         """Send new transfers, mixed with resends and conflicts, also of the batch's own items."""
-        owner = get_owner(self._draw_account(region))
-        accounts = [account for account in self._stable[region] if get_owner(account) == owner]
-        items = []
+        accounts = self._draw_bank_accounts(region)
+        owner, items = get_owner(accounts[0]), []
         for _ in range(self._random.randint(1, 12)):
             items.append(self._draw_transfer(self._random.choice(accounts)))
             earlier = self._draw_earlier_transfer(region)
@@ -210,6 +227,37 @@ class Workload:
             transfer = self._draw_transfer(self._draw_account(region))
             transfer["id"] = transfer_id
         await self._send_call(self._build_transfer_call(transfer))
+
+    async def _send_payments(self, region: str) -> None:
+        """Send a pacs.008 with new payments, mixed with resends and conflicts."""
+        accounts, payments = self._draw_bank_accounts(region), self._payments[region]
+        items = []
+        for _ in range(self._random.randint(1, 3)):
+            payment = self._draw_content(self._random.choice(accounts))
+            payments.append(payment | {"reference": iso20022.format_reference(payment["id"])})
+            items.append(payments[-1])
+            earlier = self._random.choice(payments[-20:])
+            if earlier["debit_account"] in accounts and self._draw_chance(0.4):
+                amount = format_amount(MAX_AMOUNT + 1, earlier["currency"])
+                items.append(earlier | ({"amount": amount} if self._draw_chance(0.3) else {}))
+        owner = get_owner(accounts[0])
+        await self._send_with_retries(Call(owner, region, iso20022.PATH, {"items": items}, "POST"))
+
+    async def _query_payments(self, region: str) -> None:
+        """Send a pacs.028 for recent payments, also for those of the region's other bank."""
+        if payments := self._payments[region][-30:]:
+            body = {"ids": [payment["id"] for payment in self._random.choices(payments, k=3)]}
+            owner = get_owner(self._draw_account(region))
+            await self._send_call(Call(owner, region, iso20022.PATH, body, "POST"))
+
+    async def _import_transfers(self, region: str) -> None:
+        """Import a file, and sometimes run the import again, in a format drawn anew."""
+        accounts = self._draw_bank_accounts(region)
+        transfers = list(map(self._draw_transfer, self._random.choices(accounts, k=5)))
+        for _ in range(self._random.randint(1, 2)):
+            if not self.is_stopped:
+                content = imports.encode_file(transfers, self._random)
+                await imports.run_import(self._cluster, self._client, transfers, content)
 
     async def _change_supply(self, region: str) -> None:
         account = self._draw_account(region)
@@ -295,6 +343,34 @@ class Workload:
 
     async def _read_proof(self, region: str) -> None:
         await self._read_transfer(region, "/proof")
+
+    async def _read_statement(self, region: str) -> None:
+        await pull_statement(self._client, self._draw_bank_accounts(region)[0], self._random)
+
+    async def _read_bank_report(self, region: str) -> None:
+        owner = get_owner(self._draw_account(region))
+        await self._send_call(Call(owner, region, "/v1/reconciliation"))
+
+    async def _read_as_other_bank(self, region: str) -> None:
+        """Ask for the data of a transfer's payer, as its payee's bank or as any other."""
+        transfer = self._draw_earlier_transfer(region)
+        account, payee = transfer["debit_account"], transfer["credit_account"]
+        other = (
+            payee if self._draw_chance(0.6) else self._draw_account(self._draw_other_region(region))
+        )
+        credential, query = get_owner(other), f"?bank={account.split(':')[1]}"
+        if credential == get_owner(account):
+            return
+        if self._draw_chance(0.6):
+            path = f"/v1/transfers/{transfer['id']}{self._random.choice(('', '/proof'))}{query}"
+            side = self._random.choice((account, payee))
+            await self._send_call(Call(credential, get_region(side), path))
+            return
+        paths = [f"/v1/accounts/{account}{suffix}" for suffix in ("", "/statement")]
+        paths += [f"/v1/{name}{query}" for name in ("events", "reconciliation")]
+        await self._send_call(
+            Call(credential, region, self._random.choice(paths), expected_status=403)
+        )
 
     async def _read_report(self, region: str) -> None:
         paths = ("/v1/checkpoints/latest", "/v1/reconciliation", "/v1/status")

@@ -15,7 +15,8 @@ from pathlib import Path
 from uuid import UUID
 
 from promise_checker.checks import CHECKS, run_checks
-from promise_checker.evidence import TrustRoot, verify_proof
+from promise_checker.checks.proofs import build_trust_root
+from promise_checker.evidence import verify_proof
 from promise_checker.formats import ChainedEvent, encode_integer
 from promise_checker.history import Attempt, History, build_history, get_position
 from promise_checker.merkle import EvidenceError
@@ -127,7 +128,7 @@ class VerdictTest(RecordTest):
         self.assertEqual([v for findings in results.values() for v in findings.violations], [])
 
     def test_every_check_has_a_planted_violation(self) -> None:
-        source = Path(__file__).read_text()
+        source = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*.py"))
         for name in CHECKS_BY_NAME:
             self.assertIn(f'self.assert_violation("{name}"', source)
 
@@ -264,7 +265,7 @@ class ConservationTest(RecordTest):
         self.assert_violation("consistent_cuts", "channel")
 
     def test_reconciliation_miscounts(self) -> None:
-        report = self.find_exchange(lambda e: e.path == "/v1/reconciliation").reply
+        report = self.find_exchange(lambda e: e.path == "/v1/reconciliation" and e.is_final).reply
         for name in ("sent", "credited"):
             report["channels"][0][name]["count"] += 1
         self.assert_violation("reconciliation", "flows")
@@ -375,12 +376,32 @@ class EvidenceTest(RecordTest):
                 verify_proof(altered, claimed_root, [])
 
     def test_head_lacks_a_majority_of_distinct_signers(self) -> None:
-        trust_root = TrustRoot(self.record.trust_root)
+        trust_root = build_trust_root(self.history)
         head = self.history.proofs[-1][2].checkpoint.heads["sg"]
         trust_root.verify_head(head)
         for signatures in (head.signatures[:1], head.signatures[:1] * len(head.signatures)):
             with self.assertRaises(EvidenceError):
                 trust_root.verify_head(head._replace(signatures=signatures))
+
+    def test_member_set_has_a_bad_signature(self) -> None:
+        exchange, member_set = self.history.member_sets[-1]
+        old = member_set.signatures[0].value
+        exchange.reply["sets"][-1] = replace_bytes(exchange.reply["sets"][-1], old, flip_bit(old))
+        self.assert_violation("key_rotations", "member set")
+
+    def test_acknowledged_rotation_is_lost(self) -> None:
+        self.find_exchange(lambda e: e.path == "/v1/member-sets").reply["number"] -= 1
+        self.assert_violation("key_rotations", "set number")
+
+    def test_retired_key_still_signs(self) -> None:
+        for exchange, _ in self.history.receipts:
+            exchange.is_final = True
+        self.assert_violation("key_rotations", "retired key")
+
+    def test_new_key_is_in_no_member_set(self) -> None:
+        self.record.exchanges = [e for e in self.record.exchanges if e.path != "/v1/member-sets"]
+        self.assert_violation("receipts", "receipt")
+        self.assert_violation("checkpoint_log", "certificate")
 
     def test_covered_transfer_has_no_proof(self) -> None:
         self.find_step("refund")[0].status = 404
@@ -425,6 +446,12 @@ class AvailabilityTest(RecordTest):
         status = self.find_exchange(lambda e: e.path == "/v1/status").reply
         status["alarms"].append({"region": "sg", "kind": "fork"})
         self.assert_violation("health", "alarms")
+
+    def test_statements_are_unavailable_during_an_outage(self) -> None:
+        for exchange in self.record.exchanges:
+            if "/statement" in exchange.path:
+                exchange.status = 503
+        self.assert_violation("progress", "outage")
 
     def test_truncated_receipt(self) -> None:
         reply = self.find_transfer("settled").result

@@ -4,7 +4,17 @@ from promise_checker.history import build_history
 from promise_checker.model import Model
 from promise_checker.record import Record
 
-from . import availability, channels, conservation, proofs, reads, writes
+from . import (
+    activity,
+    availability,
+    channels,
+    conservation,
+    gateways,
+    privacy,
+    proofs,
+    reads,
+    writes,
+)
 from .findings import Check, Findings
 
 CHECKS: list[Check] = [
@@ -13,6 +23,9 @@ CHECKS: list[Check] = [
     *conservation.CHECKS,
     *reads.CHECKS,
     *proofs.CHECKS,
+    *activity.CHECKS,
+    *gateways.CHECKS,
+    *privacy.CHECKS,
     *availability.CHECKS,
 ]
 
@@ -21,15 +34,13 @@ def run_checks(record: Record, checks: list[Check] = CHECKS) -> dict[Check, Find
     """Check `record`. A reply that lacks a documented field fails the check that reads it."""
     history = build_history(record)
     model = Model(history)
-    # The checkpoints are read last. Before that, the model lacks credits, releases and refunds.
-    is_model_complete = any(exchange.is_final for exchange in history.checkpoint_reads)
     results = {}
     for check in checks:
         results[check] = findings = Findings(check.subjects)
-        if check.needs_model and not is_model_complete:
+        if check.needs_model and not history.is_complete():
             continue
         try:
             check.function(history, model, findings)
-        except (LookupError, TypeError, ValueError) as error:
+        except (LookupError, SyntaxError, TypeError, ValueError) as error:
             findings.violations.append(("malformed reply", repr(error)))
     return results

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from promise_checker.history import History, Key, TransferRead, get_key, get_region
+from promise_checker.history import History, Key, TransferRead, get_key, get_region, parse_transfer
 from promise_checker.model import Model, list_balance_changes
 from promise_checker.money import parse_amount
 
@@ -82,8 +82,10 @@ def check_final_balances(history: History, _: Model, findings: Findings) -> None
     balances: Counter[str] = Counter()
     for key, attempts in history.attempts.items():
         attempt = next((attempt for attempt in attempts if attempt.result), None)
-        if attempt and (final.get(key) or attempt.result)["status"] == "settled":
-            for account, change in list_balance_changes(attempt.request):
+        result = final.get(key) or (attempt and attempt.result)
+        if result and result["status"] == "settled":
+            request = attempt.request if attempt else parse_transfer(result)
+            for account, change in list_balance_changes(request):
                 balances[account] += change
     for key, result in final.items():
         findings.expect_true("status", not result or result["status"] != "held", key, "is held")

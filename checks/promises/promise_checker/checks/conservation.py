@@ -80,7 +80,8 @@ def check_reconciliation(history: History, model: Model, findings: Findings) -> 
         if exchange.path != "/v1/reconciliation" or exchange.status != 200:
             continue
         report = exchange.reply
-        if not (checkpoint := checkpoints.get(report["checkpoint"])):
+        checkpoint = checkpoints.get(report["checkpoint"])
+        if not checkpoint or exchange.credential != "auditor":
             continue
         heights = get_heights(history, checkpoint)
         channels = product(permutations(sorted(history.regions), 2), DECIMAL_COUNTS)

@@ -1,6 +1,7 @@
 """P5: receipts and proofs verify, and all evidence describes one append-only history."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from contextlib import suppress
 from functools import reduce
 from itertools import pairwise
 
@@ -14,7 +15,7 @@ from promise_checker.history import (
     get_query,
     parse_transfer,
 )
-from promise_checker.merkle import hash_children
+from promise_checker.merkle import EvidenceError, hash_children
 from promise_checker.model import Model
 from promise_checker.record import Exchange, Json
 
@@ -32,9 +33,40 @@ STATUSES_BY_KIND = {
 }
 
 
+def build_trust_root(history: History) -> TrustRoot:
+    """Return the trust root with every valid member set of the record."""
+    return TrustRoot(history.record.trust_root, (item for _, item in history.member_sets))
+
+
+def check_key_rotations(history: History, _: Model, findings: Findings) -> None:
+    """Each rotation adds one endorsed set, and receipts by retired and new keys are both valid."""
+    trust_root = build_trust_root(history)
+    for exchange, member_set in history.member_sets:
+        with findings.expect_valid("member set", exchange):
+            trust_root.add_member_set(member_set)
+    rotations = Counter(
+        f.arguments[1] for f in history.record.faults if f.arguments[0] == "rotate-key"
+    )
+    for exchange in history.exchanges:
+        if exchange.is_final and exchange.path == "/v1/member-sets" and exchange.status == 200:
+            expected = rotations[exchange.region]
+            findings.expect_equal("set number", exchange.reply["number"], expected, exchange)
+    for exchange, receipt in history.receipts:
+        region = receipt.header.region
+        if not rotations[region]:
+            continue
+        # `receipts` reports an invalid one.
+        with suppress(EvidenceError):
+            key = trust_root.verify_receipt(receipt)
+            if key not in trust_root.get_keys(region, -1):
+                findings.expect_true("retired key", not exchange.is_final, exchange)
+            elif key not in trust_root.get_keys(region, 0):
+                findings.examined_counts["new key"] += 1
+
+
 def check_receipts(history: History, _: Model, findings: Findings) -> None:
     """Each acknowledgement has a valid receipt for its content, result and position."""
-    trust_root = TrustRoot(history.record.trust_root)
+    trust_root = build_trust_root(history)
     events: defaultdict[int, dict[tuple[str, Position], ChainedEvent]] = defaultdict(dict)
     for exchange, receipt in history.receipts:
         with findings.expect_valid("range" if len(receipt.events) > 1 else "receipt", exchange):
@@ -96,7 +128,7 @@ def check_proof_coverage(history: History, _: Model, findings: Findings) -> None
 
 def check_checkpoint_log(history: History, _: Model, findings: Findings) -> None:
     """All regions serve the same checkpoints, which are signed and extend one another."""
-    trust_root = TrustRoot(history.record.trust_root)
+    trust_root = build_trust_root(history)
     documents: dict[int, Json] = {}
     for exchange in history.checkpoint_reads:
         document = exchange.reply | {"note": None}
@@ -152,6 +184,7 @@ CHECKS = [
         check_checkpoint_log,
         ("agreement", "note", "heights", "certificate", "head", "extension"),
     ),
+    Check("P5", check_key_rotations, ("member set", "set number", "retired key", "new key")),
     Check("P5", check_proof_coverage, ("request",)),
     Check("P5", check_no_rewrite, ("header", "link")),
 ]

@@ -16,6 +16,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from promise_checker.formats import Position
 from promise_checker.history import History, Key, get_key, get_position, get_query, get_region
+from promise_checker.iso20022 import format_status
 from promise_checker.model import END_INDEX, START, Account, Model
 from promise_checker.record import Exchange, Json
 
@@ -51,6 +52,14 @@ class _Operation(NamedTuple):
     find_position: Callable[[Position], Position | None]
 
 
+def compute_floors(history: History) -> dict[str, _Watermark[Position]]:
+    """Return for each region the highest position that a receipt or proof has shown by a time."""
+    floors = {region: _Watermark(START) for region in history.regions}
+    for exchange, chained in history.sightings:
+        floors[chained.header.region].add_value(exchange, chained.position)
+    return floors
+
+
 def check_linearizability(history: History, model: Model, findings: Findings) -> None:
     """Writes, account reads and status reads of a region have one order that respects time."""
     operations = sorted(_list_operations(history, model), key=lambda op: op.exchange.end)
@@ -81,9 +90,17 @@ def _list_operations(history: History, model: Model) -> Iterator[_Operation]:
                 yield _build_status_operation(model, attempt.exchange, "write", key, attempt.result)
     for exchange, key, result in history.transfer_reads:
         yield _build_status_operation(model, exchange, "status read", key, result)
+    for exchange, key, _request, status in history.status_reports:
+        matches = partial(_matches_report, status)
+        find_report = partial(model.transfers[exchange.region, key].find_match, matches=matches)
+        yield _Operation(exchange, exchange.get_route(), (key, status), find_report)
     for exchange, results in history.local_reads:
         subject = "account read" if exchange.method == "GET" else "account lookup"
         yield _Operation(exchange, subject, results, partial(_find_accounts, model, results))
+
+
+def _matches_report(reported: object, status: tuple[str, str | None] | None) -> bool:
+    return reported == (format_status(status) if isinstance(reported, str) else status)
 
 
 def _build_status_operation(
@@ -175,7 +192,7 @@ CHECKS = [
     Check(
         "P4",
         check_linearizability,
-        ("write", "status read", "account read", "account lookup"),
+        ("write", "status read", "account read", "account lookup", "iso20022", "import"),
         needs_model=True,
     ),
     Check("P4", check_checkpoint_monotonicity, ("remote read", "latest", "min_checkpoint")),
