@@ -62,7 +62,12 @@ impl PortRange {
         let automatic_ports = (first_index..first_index + AUTOMATIC_RANGE_COUNT).map(|index| {
             FIRST_AUTOMATIC_PORT + index % AUTOMATIC_RANGE_COUNT * AUTOMATIC_RANGE_LENGTH
         });
-        let mut candidates = preferred_base_port.into_iter().chain(automatic_ports);
+        // Any outgoing connection can take an ephemeral port while its replica is not running.
+        let first_ephemeral_port = read_first_ephemeral_port().unwrap_or(u16::MAX);
+        let (safe_ports, ephemeral_ports): (Vec<_>, Vec<_>) = automatic_ports
+            .partition(|base_port| base_port + AUTOMATIC_RANGE_LENGTH <= first_ephemeral_port);
+        let mut candidates =
+            preferred_base_port.into_iter().chain(safe_ports).chain(ephemeral_ports);
         candidates.find_map(|base_port| Self::claim(base_port, topology).ok()).with_context(|| {
             format!("none of the {AUTOMATIC_RANGE_COUNT} port ranges from {FIRST_AUTOMATIC_PORT} is free")
         })
@@ -99,6 +104,11 @@ pub(crate) async fn retry_accept<T, F: Future<Output = io::Result<T>>>(
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
+}
+
+fn read_first_ephemeral_port() -> Option<u16> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    range.split_whitespace().next()?.parse().ok()
 }
 
 fn bind_tcp(address: SocketAddr) -> Result<TcpListener> {
