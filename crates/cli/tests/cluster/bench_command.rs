@@ -3,11 +3,13 @@
 mod actions;
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use zledger_testbed::{ClusterStatus, Controller};
 
@@ -161,6 +163,42 @@ async fn existing_cluster_can_be_driven_twice_and_a_failed_expectation_fails_the
         assert_eq!(report["failed_expectations"].as_array().unwrap().len(), failure_count);
         assert_eq!(report["violations"], Value::Array(Vec::new()));
     }
+}
+
+#[tokio::test]
+async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["cluster.json", "ca.pem", "trust-root.json", "credentials"] {
+        symlink(cluster.get_directory().join(name), directory.path().join(name)).unwrap();
+    }
+    let scenario = SINGLE_REGION
+        .replace("[\"sg\"]", "[\"sg\", \"fra\"]")
+        .replace("replica_count = 3", "replica_count = 1")
+        .replace("opening_balance = 100, ", "");
+    let steps = r#"step = [
+        { action = "cut" },
+        { action = "backlog", transfers = 500 },
+        { action = "heal" },
+        { action = "drain" },
+    ]"#;
+    let options = ["--cluster", "cluster.json"];
+    let mut child = spawn_bench(directory.path(), &format!("{scenario}{steps}"), &options);
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        eprintln!("{line}");
+        if line.contains("cut the links now") {
+            cluster.controller.cut(None, false).await.unwrap();
+        } else if line.contains("heal the links now") {
+            cluster.controller.heal(None, false).await.unwrap();
+        }
+    }
+    let (status, report) = finish_bench(child, directory.path()).await;
+    assert!(status.success());
+    let link = &report["drain_links"]["sg"]["fra"];
+    assert_eq!(link["buffered_count"], 500);
+    assert!((500 * 25..500 * 45).contains(&link["payload_bytes"].as_u64().unwrap()), "{link}");
+    assert!(link["goodput_mbit"].as_f64().unwrap() > 0.0);
 }
 
 #[tokio::test]
