@@ -1,4 +1,5 @@
-//! Times holding, crediting and releasing uniformly spread transfers on one thread.
+//! Times decoding and executing uniformly spread holds, credits and releases on one thread, and
+//! then encoding and loading snapshots of the result.
 //!
 //! `cargo run --release -p zledger-state --example measure_replay`
 
@@ -6,12 +7,18 @@
 #[path = "../tests/ledger/region.rs"]
 mod region;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use region::{A, B, TestRegion, create_id, create_transfer, get_euro};
+use region::{A, B, TestRegion, create_genesis, create_id, create_transfer, get_euro};
+use rustix::time::{ClockId, clock_gettime};
+use zledger_state::Ledger;
+use zledger_types::encoding::Format;
 use zledger_types::{Amount, Block, BulkIssuance, Request, Stream, TransferId};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCK_SIZE: u64 = 2000;
 const ACCOUNT_COUNT: u64 = 9000 * BLOCK_SIZE;
@@ -30,6 +37,8 @@ fn main() {
         }
         region
     });
+    let (base_height, snapshot) = (a.ledger.height(), a.ledger.create_snapshot());
+    let base = time_snapshot_step("encode a base", || snapshot.encode_chunks(0));
     let mut random = StdRng::seed_from_u64(1);
     let mut draw_request = |_| {
         let [payer, payee] = [A, B].map(|id| create_id(id, random.random_range(0..ACCOUNT_COUNT)));
@@ -43,6 +52,28 @@ fn main() {
     time_deliveries("credit", &mut b, &mut a, Stream::Holds);
     time_deliveries("release", &mut a, &mut b, Stream::Outcomes);
     assert_eq!(a.ledger.get_view().peers[B.index()].resolved_count, TRANSFER_COUNT);
+
+    a.seal();
+    let snapshot = time_snapshot_step("capture", || a.ledger.create_snapshot());
+    let delta = time_snapshot_step("encode a delta", || snapshot.encode_chunks(base_height));
+    let [base, delta] = [base, delta].map(|chunks| {
+        println!("{} bytes", chunks.iter().map(Vec::len).sum::<usize>());
+        chunks.into_iter().map(Ok)
+    });
+    time_snapshot_step("load", || {
+        Ledger::load_snapshot(create_genesis(), base, Some(delta)).unwrap()
+    });
+}
+
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
+}
+
+fn time_snapshot_step<T>(name: &str, run: impl FnOnce() -> T) -> T {
+    let (start, cpu_start) = (Instant::now(), get_cpu_time());
+    let result = run();
+    println!("{name}: {:.1?}, {:.1?} of CPU time", start.elapsed(), get_cpu_time() - cpu_start);
+    result
 }
 
 fn time_deliveries(name: &str, region: &mut TestRegion, peer: &mut TestRegion, stream: Stream) {
@@ -54,9 +85,11 @@ fn time_deliveries(name: &str, region: &mut TestRegion, peer: &mut TestRegion, s
 }
 
 fn time_blocks(name: &str, region: &mut TestRegion, blocks: Vec<Block>) {
-    let start = Instant::now();
-    for block in &blocks {
-        region.ledger.execute(block, &mut region.outbox).unwrap();
+    let payloads = Vec::from_iter(blocks.iter().map(Block::encode));
+    let start = get_cpu_time();
+    for payload in &payloads {
+        region.ledger.execute(&Block::decode(payload).unwrap(), &mut region.outbox).unwrap();
     }
-    println!("{name}: {} ns per transfer", start.elapsed().as_nanos() / u128::from(TRANSFER_COUNT));
+    let cpu_ns = (get_cpu_time() - start).as_nanos() / u128::from(TRANSFER_COUNT);
+    println!("{name}: {cpu_ns} ns of CPU time per transfer");
 }

@@ -1,11 +1,10 @@
 //! The account table: copy-on-write pages in opening order, and a hash index over them.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use zledger_types::{Account, AccountId, AccountStatus, Currency};
 
-use crate::index::{AccountIndex, RowIndex};
+use crate::index::{AccountIndex, RowIndex, prefetch_words};
 use crate::pages::Page;
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
@@ -119,14 +118,26 @@ impl Accounts {
         self.index.find(self.index.hash_id(id), |index| self.get(index).id == id)
     }
 
-    /// Loads the slots and then the rows of `ids` into the CPU cache. No load within a pass depends
-    /// on another, so the misses overlap, whereas one lookup takes two misses in series.
-    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+    /// Loads the slots and then the rows of `ids` into the CPU cache, and returns the first row with
+    /// each id's fingerprint. The misses of each pass overlap, whereas one lookup takes two in series.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
         let hashes: Vec<_> = ids.map(|id| self.index.hash_id(id)).collect();
-        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.index.touch(hash)));
-        let rows: Vec<_> =
-            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
-        black_box(rows.iter().fold(0, |sum, &index| sum ^ self.get(index).available));
+        prefetch_words(hashes.iter().map(|&hash| self.index.get_home_slot(hash)));
+        let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find(hash, |_| true)).collect();
+        prefetch_words(rows.iter().flatten().map(|&index| &self.get(index).available));
+        rows
+    }
+
+    /// Returns the row of each of `ids`, and leaves it in the CPU cache.
+    pub fn find_all(&self, ids: impl Iterator<Item = AccountId> + Clone) -> Vec<Option<RowIndex>> {
+        let mut rows = self.prefetch(ids.clone());
+        for (row, id) in rows.iter_mut().zip(ids) {
+            // Two ids rarely have the same fingerprint.
+            if row.is_some_and(|index| self.get(index).id != id) {
+                *row = self.find(id);
+            }
+        }
+        rows
     }
 
     pub fn get(&self, index: RowIndex) -> &Row {
@@ -204,6 +215,19 @@ impl FrozenAccounts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batch_lookup_skips_a_row_with_the_same_fingerprint() {
+        let mut accounts = Accounts::from_pages(0, Vec::new());
+        let [first, second, unknown] = [1, 2, 3].map(AccountId::from_bits);
+        accounts.open(first, "EUR".parse().unwrap());
+        for id in [second, unknown] {
+            accounts.index.insert(accounts.index.hash_id(id), RowIndex(0));
+        }
+        accounts.open(second, "EUR".parse().unwrap());
+        let rows = accounts.find_all([first, second, unknown].into_iter());
+        assert_eq!(rows, [Some(RowIndex(0)), Some(RowIndex(1)), None]);
+    }
 
     #[test]
     fn scan_releases_pages_with_few_changes_at_its_first_step() {

@@ -62,9 +62,9 @@ impl Books {
         currency: Currency,
         items: &[(AccountId, Amount)],
     ) -> Result<(), Reason> {
-        self.accounts.prefetch(items.iter().map(|&(id, _)| id));
+        let rows = self.accounts.find_all(items.iter().map(|&(id, _)| id)).into_iter();
         let indexes: Vec<_> =
-            items.iter().map(|&(id, _)| self.find_open(id, currency)).collect::<Result<_, _>>()?;
+            rows.map(|row| self.check_open(row, currency)).collect::<Result<_, _>>()?;
         let sum: u128 = items.iter().map(|&(_, amount)| u128::from(amount)).sum();
         let totals = self.totals.get(&currency).copied().unwrap_or_default();
         if totals.issued + sum > totals.redeemed + u128::from(Amount::MAX) {
@@ -91,7 +91,8 @@ impl Books {
     /// Settles a transfer between two accounts of this region.
     pub fn settle(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
         let payer = self.find_open(transfer.debit_account, transfer.currency)?;
-        let payee = self.find_payee(transfer, time_ms)?;
+        let payee =
+            self.check_payee(self.accounts.find(transfer.credit_account), transfer, time_ms)?;
         self.debit(payer, transfer.amount)?;
         self.accounts.modify(payee).available += transfer.amount.get();
         Ok(())
@@ -114,9 +115,14 @@ impl Books {
         Ok(())
     }
 
-    /// Credits a transfer from another region.
-    pub fn credit(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
-        let payee = self.find_payee(transfer, time_ms)?;
+    /// Credits a transfer from another region. `payee` is the row of its credit account.
+    pub fn credit(
+        &mut self,
+        payee: Option<RowIndex>,
+        transfer: &Transfer,
+        time_ms: u64,
+    ) -> Result<(), Reason> {
+        let payee = self.check_payee(payee, transfer, time_ms)?;
         let totals = self.totals.entry(transfer.currency).or_default();
         // Only a region that ignores its own supply cap can cause this.
         if totals.available + transfer.amount.get() > MAX_SUPPLY {
@@ -127,10 +133,9 @@ impl Books {
         Ok(())
     }
 
-    /// Ends a hold, and returns its money to the payer if `is_refund`. It cannot fail: an account
+    /// Ends a hold, and returns its money to the row `payer` if `is_refund`. It cannot fail: an account
     /// with an open hold cannot be closed, and freezing is ignored.
-    pub fn resolve(&mut self, transfer: &Transfer, is_refund: bool) {
-        let payer = self.accounts.find(transfer.debit_account).expect("a hold has an account");
+    pub fn resolve(&mut self, payer: RowIndex, transfer: &Transfer, is_refund: bool) {
         let row = self.accounts.modify(payer);
         let totals = self.totals.entry(transfer.currency).or_default();
         let amount = transfer.amount.get();
@@ -148,8 +153,13 @@ impl Books {
         Ok(())
     }
 
-    fn find_payee(&self, transfer: &Transfer, time_ms: u64) -> Result<RowIndex, Reason> {
-        let index = self.find_open(transfer.credit_account, transfer.currency)?;
+    fn check_payee(
+        &self,
+        row: Option<RowIndex>,
+        transfer: &Transfer,
+        time_ms: u64,
+    ) -> Result<RowIndex, Reason> {
+        let index = self.check_open(row, transfer.currency)?;
         match transfer.deadline_ms {
             Some(deadline_ms) if deadline_ms < time_ms => Err(Reason::DeadlineExpired),
             _ => Ok(index),
@@ -157,7 +167,11 @@ impl Books {
     }
 
     fn find_open(&self, id: AccountId, currency: Currency) -> Result<RowIndex, Reason> {
-        let index = self.accounts.find(id).ok_or(Reason::AccountNotFound)?;
+        self.check_open(self.accounts.find(id), currency)
+    }
+
+    fn check_open(&self, row: Option<RowIndex>, currency: Currency) -> Result<RowIndex, Reason> {
+        let index = row.ok_or(Reason::AccountNotFound)?;
         let row = self.accounts.get(index);
         match row.status() {
             AccountStatus::Open if row.attributes() == u16::from(currency) => Ok(index),

@@ -135,11 +135,11 @@ impl Channel {
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
-        books.accounts.prefetch(parcel.transfers.iter().map(|transfer| transfer.credit_account));
+        let payees = books.accounts.find_all(parcel.transfers.iter().map(|it| it.credit_account));
         let mut refusals = Vec::new();
-        for (offset, transfer) in (0..).zip(&parcel.transfers) {
+        for ((offset, transfer), payee) in (0..).zip(&parcel.transfers).zip(payees) {
             let flows = self.flows.entry(transfer.currency).or_default();
-            match books.credit(transfer, time_ms) {
+            match books.credit(payee, transfer, time_ms) {
                 Ok(()) => flows.credited.record(transfer.amount),
                 Err(reason) => {
                     flows.refused.record(transfer.amount);
@@ -173,20 +173,25 @@ impl Channel {
             return Ok(CommandResult::Ignored);
         }
         let mut refunded = Vec::with_capacity(parcel.refusals.len());
+        let mut payers = Vec::new().into_iter();
         for offset in 0..parcel.count {
             self.load_resolving(outbox)?;
             let holds = self.resolving.as_ref().expect("the hold is in a closed parcel");
             let index = (self.view.resolved_count - holds.first_sequence) as usize;
-            if offset == 0 || index == 0 {
+            if payers.len() == 0 {
                 let upcoming =
                     holds.transfers[index..].iter().take((parcel.count - offset) as usize);
-                books.accounts.prefetch(upcoming.map(|transfer| transfer.debit_account));
+                payers = books.accounts.find_all(upcoming.map(|it| it.debit_account)).into_iter();
             }
             let transfer = &holds.transfers[index];
             let refusal = parcel.refusals.get(refunded.len()).filter(|it| it.offset == offset);
             let is_refund = refusal.is_some();
             self.banks.record_resolution(transfer, refusal.map(|refusal| refusal.reason));
-            books.resolve(transfer, is_refund);
+            books.resolve(
+                payers.next().flatten().expect("a hold has an account"),
+                transfer,
+                is_refund,
+            );
             let flows = self.flows.entry(transfer.currency).or_default();
             if is_refund {
                 flows.refunded.record(transfer.amount);

@@ -59,9 +59,8 @@ impl Shard {
         ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
     }
 
-    /// Returns the first slot that a probe for `fingerprint` reads, without branching on it.
-    fn touch(&self, fingerprint: u32) -> u64 {
-        self.slots[self.get_home(fingerprint)]
+    fn get_home_slot(&self, hash: IdHash) -> &u64 {
+        &self.slots[self.get_home(hash.fingerprint())]
     }
 
     /// Returns the position of the first slot from the home on that is empty or `is_match`.
@@ -111,9 +110,9 @@ impl AccountIndex {
         IdHash(self.hasher.hash_one(id.to_bits()))
     }
 
-    /// Returns the first slot that a lookup of `hash` reads, without branching on it.
-    pub fn touch(&self, hash: IdHash) -> u64 {
-        self.shards[hash.shard_index()].touch(hash.fingerprint())
+    /// Returns the first slot that a lookup of `hash` reads.
+    pub fn get_home_slot(&self, hash: IdHash) -> &u64 {
+        self.shards[hash.shard_index()].get_home_slot(hash)
     }
 
     /// Returns the first row with the fingerprint of `hash` that `is_match`.
@@ -130,6 +129,12 @@ impl AccountIndex {
     }
 }
 
+/// Loads `words` into the CPU cache. All addresses are computed first, which leaves a loop so short
+/// that many of its loads are in flight at once.
+pub(crate) fn prefetch_words<'a>(words: impl Iterator<Item = &'a u64>) {
+    black_box(black_box(Vec::from_iter(words)).into_iter().fold(0, |sum, word| sum ^ word));
+}
+
 /// Returns the shards in `range` of an index whose `row_count` rows have `hashes`.
 fn build_shards(
     range: Range<usize>,
@@ -139,9 +144,7 @@ fn build_shards(
     let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
     let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
         let get_offset = |hash: IdHash| hash.shard_index() - range.start;
-        let slots =
-            batch.iter().map(|&(hash, _)| shards[get_offset(hash)].touch(hash.fingerprint()));
-        black_box(slots.fold(0, |sum, slot| sum ^ slot));
+        prefetch_words(batch.iter().map(|&(hash, _)| shards[get_offset(hash)].get_home_slot(hash)));
         batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
     };
     let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +77,13 @@ impl TryFrom<u16> for Currency {
     type Error = UnknownCurrency;
 
     fn try_from(numeric_code: u16) -> Result<Self, UnknownCurrency> {
-        Self::from_iso(iso_currency::Currency::from_numeric(numeric_code))
+        // Every decoded transfer is checked, and the library's search mispredicts its branches.
+        static IS_USABLE: LazyLock<[bool; 1000]> = LazyLock::new(|| {
+            let find = |code| Currency::from_iso(iso_currency::Currency::from_numeric(code));
+            std::array::from_fn(|code| find(code as u16).is_ok())
+        });
+        let is_usable = IS_USABLE.get(usize::from(numeric_code)) == Some(&true);
+        is_usable.then_some(Self(numeric_code)).ok_or(UnknownCurrency)
     }
 }
 
