@@ -2,7 +2,7 @@
 //!
 //! A restart repeats the work since the last snapshot, so that work is bounded. The bound follows
 //! the load: a snapshot is nearly free on an idle replica, and costs the most during a burst such
-//! as the replay of a backlog, when execution copies every page that the snapshot still holds.
+//! as the replay of a backlog, when the disk is busy and execution changes every captured page.
 //! See `journal/restart.md`.
 
 /// A replica is idle after this long without a request or a delivery.

@@ -1,8 +1,8 @@
 //! Stores snapshots: a base with every account, and one delta with those that changed since.
 //!
 //! A captured state is encoded at once and written at the pace of the background budget. While the
-//! capture exists, execution keeps two versions of what it changes, so holding it for the whole
-//! write could cost more memory than the encoding, which has a third of the table's size.
+//! capture exists, execution copies what it changes, up to the whole table. The encoding has at most
+//! about a third of that size.
 
 use std::io;
 use std::sync::Arc;
