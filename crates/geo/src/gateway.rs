@@ -148,7 +148,8 @@ impl<S: GatewayStore> Gateway<S> {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
             _ if self.heads.alarms.is_stopped(from) => {}
-            Ok(Message::Status(_) | Message::Head(_)) if !self.members.is_synchronized(from) => {}
+            Ok(Message::Status(_) | Message::Head(_))
+                if !self.members.is_synchronized(from, &self.heads) => {}
             Ok(Message::Status(status)) => {
                 if let Some(advertisement) = peer.handle_status(now, status) {
                     self.router.handle_advertisement(now, from, advertisement);

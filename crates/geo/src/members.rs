@@ -31,8 +31,8 @@ pub(crate) struct MemberCursor {
 #[derive(Clone, Default)]
 struct Session {
     next_cursor_ms: u64,
-    /// The number of the peer's own latest set, by its last cursors.
-    peer_number: Option<u32>,
+    /// The number of the latest set that the peer knows of each region. Empty before a cursor.
+    peer_numbers: Vec<u32>,
     /// For each region, the numbers of the sets that may still be sent. Empty before a cursor.
     unsent: Vec<std::ops::Range<usize>>,
 }
@@ -58,14 +58,19 @@ impl MemberExchange {
         self.sessions[peer.index()] = None;
     }
 
-    /// Returns whether `peer`'s cursors have arrived, and its own sets up to them.
+    /// Returns whether `peer`'s cursors have arrived, and every region's sets up to them.
     ///
     /// A gateway can send into a session before it knows of it, and then assumes that the sets which
-    /// it sent into the previous one have arrived. Until this holds, a head may lack its sets, and a
-    /// status would start heads without them.
-    pub fn is_synchronized(&self, peer: RegionId) -> bool {
-        let number = self.sessions[peer.index()].as_ref().and_then(|session| session.peer_number);
-        number.is_some_and(|it| it <= self.genesis.get_member_history().get_latest(peer).number)
+    /// it sent into the previous one have arrived. Until this holds, a head or its dependencies may
+    /// lack their sets, and a status would start heads without them. A stopped region is exempt,
+    /// because the sets of its other fork can never be added.
+    pub fn is_synchronized(&self, peer: RegionId, heads: &HeadReceiver) -> bool {
+        let Some(Session { peer_numbers, .. }) = &self.sessions[peer.index()] else { return false };
+        let history = self.genesis.get_member_history();
+        !peer_numbers.is_empty()
+            && self.genesis.region_ids().zip(peer_numbers).all(|(region, &number)| {
+                number <= history.get_latest(region).number || heads.alarms.is_stopped(region)
+            })
     }
 
     /// Takes this region's own sets, once its chain has recorded them.
@@ -115,7 +120,7 @@ impl MemberExchange {
     ) {
         let Some(session) = &mut self.sessions[from.index()] else { return };
         let history = self.genesis.get_member_history();
-        session.peer_number = cursors.get(from.index()).map(|cursor| cursor.number);
+        session.peer_numbers = cursors.iter().map(|cursor| cursor.number).collect();
         let regions = self.genesis.region_ids().zip(cursors);
         session.unsent = regions.map(|(region, it)| it.list_missing(&history, region)).collect();
         self.send_sets(outputs);

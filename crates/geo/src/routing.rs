@@ -89,7 +89,7 @@ impl Router {
             let envelope = Envelope { origin: self.signer.region, destination, lane, content };
             let signature = self.signer.sign(envelope.compute_hash());
             let hop_limit = self.neighbors.len() as u8;
-            let member_set = self.genesis.get_member_history().get_latest(envelope.origin).number;
+            let member_set = self.find_signing_set_number();
             Message::Relayed(SignedEnvelope { envelope, signature, member_set, hop_limit })
         };
         outputs.send(next_hop, lane, &message);
@@ -123,6 +123,16 @@ impl Router {
             Err(error) => tracing::warn!(%error, "dropped a relayed envelope"),
         }
         None
+    }
+
+    /// Returns the number of the last set that lists the signer's key. A deposed leader can know a
+    /// later set from its peers.
+    fn find_signing_set_number(&self) -> u32 {
+        let Signer { region, replica, key, .. } = &*self.signer;
+        let history = self.genesis.get_member_history();
+        let mut sets = history.get_chain(*region).iter().map(|endorsed| &endorsed.set);
+        let set = sets.rfind(|set| set.get_voter_key(*replica) == Some(key.into()));
+        set.map_or(0, |set| set.number)
     }
 
     fn find_route(&self, destination: RegionId) -> Option<Route> {

@@ -15,8 +15,8 @@ use zledger_types::{BankId, Genesis, Now, RegionId, Signer, SigningKey};
 
 use self::checker::Checker;
 pub use self::history::ParcelEdit;
-pub use self::network::Faults;
-use self::network::{Network, NetworkEvent};
+use self::network::Network;
+pub use self::network::{Faults, NetworkEvent};
 pub use self::region::Region;
 
 pub type Random = Xoshiro256PlusPlus;

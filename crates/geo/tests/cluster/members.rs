@@ -1,11 +1,14 @@
 //! Member sets reach every region, and two successors of one set are a fork.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use tracing::subscriber::DefaultGuard;
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, NetworkEvent};
 
 const ORIGIN: usize = 2;
 
@@ -15,6 +18,11 @@ fn get_set_number(cluster: &Cluster, observer: usize) -> u32 {
 
 /// Commits both blocks of `change`. The region's only voter keeps its key.
 fn change_members(cluster: &mut Cluster, change: MemberChange) {
+    change_members_and_signer(cluster, change, cluster.regions[ORIGIN].config.signer.clone());
+}
+
+/// Commits both blocks of `change`. `signer` certifies the heads from the second block on.
+fn change_members_and_signer(cluster: &mut Cluster, change: MemberChange, signer: Arc<Signer>) {
     let (id, action) = (TransferId([0xad; 16]), AdminAction::ChangeMembers(change));
     let request = AdminRequest { id, operator: CredentialId::default(), action };
     cluster.regions[ORIGIN].pending.requests.push(Request::Administer(Box::new(request)));
@@ -22,6 +30,7 @@ fn change_members(cluster: &mut Cluster, change: MemberChange) {
     let region = &mut cluster.regions[ORIGIN];
     let set = region.view.membership.pending.clone().unwrap();
     let signatures = vec![region.config.signer.sign(set.compute_hash())];
+    region.config.signer = signer;
     let control = Control::RecordMemberSet(Arc::new(EndorsedMemberSet { set, signatures }));
     region.pending.commands.push(Command::Control(control));
     cluster.run_until(100, |cluster| cluster.regions[ORIGIN].view.membership.pending.is_none());
@@ -34,6 +43,14 @@ fn add_learner(cluster: &mut Cluster, replica: u8, key_byte: u8) {
     let endpoints = Endpoints { peer_address: address.clone(), wan_address: address, api_url };
     let enrollment = Enrollment::new(&signer, Some(endpoints));
     change_members(cluster, MemberChange::AddLearner(Box::new(enrollment)));
+}
+
+/// The gateway keeps its old key, like a deposed leader that learns of the new set from a peer.
+fn rotate_key(cluster: &mut Cluster, key_byte: u8) {
+    let key = SigningKey::from_bytes(&[key_byte; 32]);
+    let signer = Signer { key, ..Signer::clone(&cluster.regions[ORIGIN].config.signer) };
+    let change = MemberChange::RotateKey(Box::new(Enrollment::new(&signer, None)));
+    change_members_and_signer(cluster, change, Arc::new(signer));
 }
 
 #[test]
@@ -73,12 +90,8 @@ fn two_successors_raise_a_fork_alarm_in_every_region() {
 
 /// Makes `destination`, which alone is connected, credit a hold under the key with `key_byte`.
 fn deliver_with_new_key(cluster: &mut Cluster, destination: usize, key_byte: u8) {
-    let key = SigningKey::from_bytes(&[key_byte; 32]);
-    let signer = Signer { key, ..Signer::clone(&cluster.regions[ORIGIN].config.signer) };
-    let enrollment = Box::new(Enrollment::new(&signer, None));
     cluster.network.cut_links(|_, _| true);
-    change_members(cluster, MemberChange::RotateKey(enrollment));
-    cluster.regions[ORIGIN].config.signer = Arc::new(signer);
+    rotate_key(cluster, key_byte);
     cluster.run_for(500);
     cluster.network.isolate_region(1 - destination);
     cluster.submit_transfer(ORIGIN, destination);
@@ -105,4 +118,83 @@ fn honest_regions_keep_settling_after_they_accepted_different_keys() {
         let is_settled = |it: usize| cluster.regions[it].view.peers[1 - it].resolved_count == 1;
         (0..2).all(|region| is_stopped(region) && is_settled(region))
     });
+}
+
+/// Collects the warnings and errors that are logged.
+#[derive(Clone, Default)]
+struct Warnings(Arc<Mutex<Vec<String>>>);
+
+impl Warnings {
+    /// Collects this thread's events until the guard is dropped.
+    fn capture() -> (Self, DefaultGuard) {
+        let warnings = Self::default();
+        let subscriber = tracing_subscriber::registry().with(warnings.clone());
+        (warnings, tracing::subscriber::set_default(subscriber))
+    }
+}
+
+impl<S: Subscriber> Layer<S> for Warnings {
+    fn on_event(&self, event: &Event<'_>, _context: Context<'_, S>) {
+        if *event.metadata().level() <= Level::WARN {
+            self.0.lock().unwrap().push(format!("{event:?}"));
+        }
+    }
+}
+
+/// Region 0 hears only `sender`, whose message with the new key of `ORIGIN` is lost with a session.
+/// The sender goes on, and does not know of the next session.
+fn assert_no_head_is_distrusted_after_a_lost_set(sender: usize) {
+    const KEY_BYTE: u8 = 101;
+    let public_key = SigningKey::from_bytes(&[KEY_BYTE; 32]).verifying_key().to_bytes();
+    let (warnings, _guard) = Warnings::capture();
+    // The offset decides whether a head or the cursors follow the lost message.
+    for offset_ms in (0..1000).step_by(50) {
+        let mut cluster = Cluster::start();
+        cluster.network.cut_links(|low, high| low == 0 && high != sender);
+        // The session over the cut link ends.
+        cluster.run_for(4000 + offset_ms);
+        cluster.network.lost_pattern = Some((0, public_key.to_vec()));
+        rotate_key(&mut cluster, KEY_BYTE);
+        cluster.submit_transfer(ORIGIN, 1);
+        cluster.run_until(1000, |cluster| cluster.network.lost_count > 0);
+        // The messages from before the lost one arrive first.
+        cluster.run_for(95);
+        let now = cluster.get_now();
+        cluster.regions[0].handle_event(now, RegionId(sender as u8), &NetworkEvent::Connected);
+        cluster.run_for(2000);
+        assert_eq!(get_set_number(&cluster, 0), 0);
+
+        cluster.network.lost_pattern = None;
+        cluster.network.heal_links();
+        cluster.submit_transfer(ORIGIN, 0);
+        cluster.drain_and_check(20_000);
+        assert_eq!(*warnings.0.lock().unwrap(), [""; 0], "offset_ms {offset_ms}");
+    }
+}
+
+#[test]
+fn head_waits_for_the_lost_set_of_its_own_region() {
+    assert_no_head_is_distrusted_after_a_lost_set(ORIGIN);
+}
+
+#[test]
+fn head_waits_for_the_lost_set_of_its_dependency() {
+    assert_no_head_is_distrusted_after_a_lost_set(1);
+}
+
+#[test]
+fn envelope_under_a_retired_key_is_dropped_without_a_warning() {
+    let (warnings, _guard) = Warnings::capture();
+    let mut cluster = Cluster::start();
+    cluster.network.cut_links(|low, high| (low, high) == (0, ORIGIN));
+    cluster.run_for(5000);
+    let send_payload = |cluster: &mut Cluster| {
+        cluster.regions[ORIGIN].gateway.send_routed(RegionId(0), Lane::Control, "payload".into());
+        cluster.run_for(1000);
+    };
+    send_payload(&mut cluster);
+    rotate_key(&mut cluster, 101);
+    send_payload(&mut cluster);
+    assert_eq!((cluster.routed.len(), get_set_number(&cluster, 0)), (1, 1));
+    assert_eq!(*warnings.0.lock().unwrap(), [""; 0]);
 }

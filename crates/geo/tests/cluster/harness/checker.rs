@@ -82,7 +82,9 @@ impl Checker {
             let hash = checkpoint.compute_hash();
             checkpoint.cut.reconcile().expect("a checkpoint is a consistent cut");
             let first_hash = self.checkpoint_hashes.entry(checkpoint.number).or_insert_with(|| {
-                checkpoint.cut.iter().for_each(|head| head.verify(&self.genesis).unwrap());
+                let genesis =
+                    self.genesis.with_member_history(region.view.membership.history.clone());
+                checkpoint.cut.iter().for_each(|head| head.verify(&genesis).unwrap());
                 hash
             });
             let is_expected = *first_hash == hash || self.is_divergence_allowed;

@@ -36,6 +36,10 @@ pub struct Network {
     pub largest_message_bytes: usize,
     /// While present, receives a copy of each message, with its sender and recipient.
     pub capture: Option<Vec<(usize, usize, Bytes)>>,
+    /// While present, the messages to the region that contain the bytes are lost.
+    pub lost_pattern: Option<(usize, Vec<u8>)>,
+    /// The number of messages that matched `lost_pattern`.
+    pub lost_count: u64,
     /// Keyed by the lower and the higher region.
     links: BTreeMap<(usize, usize), Link>,
     /// Keyed by arrival time and order of sending.
@@ -61,6 +65,8 @@ impl Network {
             sent_byte_count: 0,
             largest_message_bytes: 0,
             capture: None,
+            lost_pattern: None,
+            lost_count: 0,
             links: pairs.map(|pair| (pair, create_link())).collect(),
             queue: BTreeMap::new(),
             scheduled_count: 0,
@@ -102,6 +108,13 @@ impl Network {
         let (from, to) = path;
         let Link { rtt_ms, is_up, has_session, .. } = self.links[&(from.min(to), from.max(to))];
         if !is_up || !has_session || random.random_bool(self.faults.loss_probability) {
+            return;
+        }
+        if let Some((recipient, pattern)) = &self.lost_pattern
+            && *recipient == to
+            && bytes.windows(pattern.len()).any(|window| window == pattern)
+        {
+            self.lost_count += 1;
             return;
         }
         self.sent_byte_count += bytes.len() as u64;
