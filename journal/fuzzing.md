@@ -76,6 +76,8 @@ with a load average near 80, and started from the corpus of earlier runs with 2,
   checksums is not fuzzed.
 - The targets for exports, evidence, log salvage, the WAN hello and the TCP frame prefix have run only
   on seeded inputs (4,500 to 75,000 each), with no panic. No target covers the routes that serve exports.
-- `log_salvage` first required every entry of a repaired log to be readable. Seed 1131 refuted that: a
-  sealed segment that was edited under a valid checksum counts as intact. The read fails with an
-  error, which is all that the fault model promises for a forged checksum.
+- `log_salvage` requires every entry of a repaired log to be readable. Seed 1131 refuted that: a sealed
+  segment that was edited under a valid checksum counted as intact. Dropping the assertion was wrong,
+  because a replica would then rebuild its derived data and fail on the same read after every start.
+  A wrong index in a file's name does the same, with no forgery. The salvage now compares a segment's
+  name and seal with its records, and 200,000 inputs pass. A forged payload remains the hash chain's job.

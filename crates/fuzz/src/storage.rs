@@ -62,7 +62,7 @@ fn use_log(disk: Arc<dyn Disk>) {
     _ = append_entry(&mut writer, last_index + 1, 3);
 }
 
-/// A repair trusts checksums, so reads of the repaired log can still fail on a forged one.
+/// A repaired log must be readable, or else a replica would fail and recover without end.
 pub fn salvage_log(edits: DiskEdits) {
     let disk = edits.apply(&LOG_DISK, "");
     let repair_log = || {
@@ -76,6 +76,10 @@ pub fn salvage_log(edits: DiskEdits) {
         repair.finish()
     };
     if repair_log().is_ok() {
+        let (_, reader) = Log::open(disk.clone(), get_log_options()).unwrap();
+        let last_index = reader.get_last_index();
+        let entries = reader.read_entries(1, last_index + 1, u64::MAX).unwrap();
+        assert_eq!(entries.len() as u64, last_index);
         use_log(disk);
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const MAX_SPAN_SIZE: u64 = 16 << 10;
 
 /// A byte range of a stream whose entries have consecutive indexes and one term.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Span {
     pub first_index: u64,
     pub term: u64,
@@ -16,7 +16,7 @@ pub(super) struct Span {
 }
 
 /// The index of one segment. A span's entries are current up to the next span's first index.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Layout {
     /// The last index of the whole log after this segment.
     pub last_index: u64,

@@ -10,6 +10,9 @@
 //!
 //! A gap may have replaced entries before it. Those are kept only if they were committed, or have
 //! the term of the first entry after the gap, so that one leader's log contains both.
+//!
+//! Valid checksums do not make a segment intact. Its name and its seal must also describe its
+//! records, or else reads would fail again after every recovery.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,7 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
-use super::layout::MAX_SPAN_SIZE;
+use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::record::{Record, decode_record, get_record_size};
 use super::sector::{
     PAYLOAD_SIZE, correct_flipped_bit, decode_sector, get_file_offset, get_sector_index,
@@ -180,20 +183,27 @@ impl Salvage {
     fn parse_stream(&mut self, stream: &DamagedStream, name: SegmentName) -> StreamEnd {
         let is_sealed = name.first_index.is_some();
         let durable_offset = stream.boundaries.last().copied().unwrap_or(0);
-        let mut start = 0;
+        let (mut start, mut layout) = (0, Layout::new(self.get_last_index()));
         loop {
             let (mut bytes, is_unwritten_after) = stream.get_intact_bytes(start);
             let end = start + bytes.len() as u64;
             let mut record_end = None;
             while let Some(size) = get_record_size(&bytes) {
                 match decode_record(&mut bytes) {
-                    Ok(Record::Entry(entry)) => self.add_entry(&entry, start..start + size),
+                    Ok(Record::Entry(entry)) if self.can_append(entry.index) => {
+                        let (first_index, term) = (entry.index, entry.term);
+                        layout.add_entry(Span { first_index, term, bytes: start..start + size });
+                        self.add_entry(&entry, start..start + size);
+                    }
                     Ok(Record::Commit(hard_state)) => self.set_hard_state(hard_state),
                     Ok(Record::Seal(hard_state, _)) => {
                         self.set_hard_state(hard_state);
+                        self.is_damaged |= is_sealed
+                            && (name.first_index != Some(layout.get_first_index())
+                                || stream.sealed_layout != Some(layout));
                         return StreamEnd::Seal;
                     }
-                    Err(_) => {
+                    Ok(Record::Entry(_)) | Err(_) => {
                         record_end = Some(start + size);
                         break;
                     }
@@ -209,6 +219,15 @@ impl Salvage {
             }
             self.record_gap();
         }
+    }
+
+    /// Returns whether a writer could have appended an entry with `index` at this position.
+    fn can_append(&self, index: u64) -> bool {
+        let max_index = match self.position {
+            StreamPosition::AfterGap(_) => u64::MAX - 1,
+            _ => self.get_last_index() + 1,
+        };
+        (1..=max_index).contains(&index)
     }
 
     fn record_gap(&mut self) {
@@ -269,6 +288,8 @@ struct DamagedStream {
     payload_lengths: Vec<Option<usize>>,
     /// Durable stream offsets at which a record starts. Empty if no sector is valid.
     boundaries: BTreeSet<u64>,
+    /// The index in the seal, if the segment has a sealed name and a readable seal.
+    sealed_layout: Option<Layout>,
     has_valid_length: bool,
     has_damage: bool,
 }
@@ -276,14 +297,14 @@ struct DamagedStream {
 impl DamagedStream {
     fn read(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
         let segment = accept_corruption(Segment::open(disk, name))?;
-        let mut boundaries = BTreeSet::new();
-        let mut has_damage = segment.is_none();
-        if let Some(segment) = segment.as_ref().filter(|_| name.first_index.is_some()) {
-            match accept_corruption(segment.read_seal())? {
-                Some((_, layout)) => boundaries.extend(layout.list_span_offsets()),
-                None => has_damage = true,
-            }
-        }
+        let sealed_layout = match segment.as_ref().filter(|_| name.first_index.is_some()) {
+            Some(segment) => accept_corruption(segment.read_seal())?.map(|(_, layout)| layout),
+            None => None,
+        };
+        let mut boundaries: BTreeSet<_> =
+            sealed_layout.iter().flat_map(Layout::list_span_offsets).collect();
+        let mut has_damage =
+            segment.is_none() || name.first_index.is_some() && sealed_layout.is_none();
         let (mut bytes, mut payload_lengths) = (Vec::new(), Vec::new());
         let (mut attempt_count, mut corrections) = (0, Vec::new());
         visit_sectors(&*disk.open(&name.to_string())?, |index, mut sector| {
@@ -314,7 +335,7 @@ impl DamagedStream {
             file.sync()?;
         }
         let (bytes, has_valid_length) = (bytes.into(), segment.is_some());
-        Ok(Self { bytes, payload_lengths, boundaries, has_valid_length, has_damage })
+        Ok(Self { bytes, payload_lengths, boundaries, sealed_layout, has_valid_length, has_damage })
     }
 
     /// Returns the readable bytes from `start`, and whether the stream was unwritten after them.

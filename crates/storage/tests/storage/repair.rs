@@ -183,3 +183,19 @@ fn one_flipped_bit_needs_no_peer_and_loses_no_tail() {
         assert_eq!(read_log(&log.disk).unwrap(), (log.hard_state, expected), "seed {seed}");
     }
 }
+
+/// No checksum covers a directory entry.
+#[test]
+fn segment_whose_name_has_a_wrong_first_index_is_repaired() {
+    for seed in 0..100 {
+        let log = WrittenLog::generate(&mut SmallRng::seed_from_u64(seed));
+        let expected = (log.hard_state, log.states.last().unwrap().clone());
+        for name in log.disk.list().unwrap().iter().filter(|name| name.matches('-').count() == 2) {
+            let disk = log.disk.deep_copy();
+            disk.rename(name, &format!("{name}0")).unwrap();
+            assert!(Salvage::scan(share_disk(&disk)).unwrap().is_damaged(), "seed {seed}");
+            assert!(!log.repair(&disk).unwrap(), "seed {seed}");
+            assert_eq!(read_log(&disk).unwrap(), expected, "seed {seed}");
+        }
+    }
+}
