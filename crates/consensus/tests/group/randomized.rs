@@ -228,9 +228,19 @@ impl Simulation {
         cluster.faults = Faults::default();
         cluster.partition(&[]);
         cluster.start_members(&cluster.list_members());
-        // A change that is still uncommitted may end the leadership once it commits.
-        let timeout_count = if self.changes_voters { 60 } else { 15 };
-        cluster.run_ticks(timeout_count * u64::from(cluster.options.election_ticks));
+        let recovery_ticks = 15 * u64::from(cluster.options.election_ticks);
+        let get_commit_index = |cluster: &Cluster| {
+            cluster.list_members().into_iter().map(|it| cluster.get_status(it).commit_index).max()
+        };
+        let commit_index = get_commit_index(cluster);
+        cluster.run_ticks(recovery_ticks);
+        // A leader that commits its own removal steps down, which starts one more election.
+        if self.changes_voters
+            && cluster.find_leader().is_none()
+            && get_commit_index(cluster) > commit_index
+        {
+            cluster.run_ticks(recovery_ticks);
+        }
         for member in cluster.list_members() {
             if let Some(RejoinWait::Members { reachable, .. }) =
                 cluster.get_status(member).rejoin_wait
