@@ -53,7 +53,10 @@ Two liveness holes followed, each with a scripted test:
    the set went into the old one. Two of 1,000 simulator seeds showed it. Waiting for the peer's first
    cursors explained only one of them: in the other, a paused leader resumed and sent cursors and a
    head at once. A receiver now also waits until it has the sender's own sets up to those cursors.
-   Waiting for third regions' sets too was rejected, since a forked one could then block honest links.
+   Waiting for third regions' sets too was first rejected, since a forked one could then block honest
+   links. But a scripted test that loses such a set had a dependency logged as a forgery. The receiver
+   now waits for the sets of every region that is not stopped. So a fork must always be found: one
+   that lay more than 256 sets behind a cursor was not, and successive cursors now get older sets.
 2. **A fork of the keys stopped the honest regions' channel.** Each depended on a head that the
    other could not verify. Such a dependency is now skipped once its region is stopped.
 3. **The simulator's operator left the fault model.** Overlapping removals left one voter, whose disk

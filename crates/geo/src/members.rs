@@ -31,6 +31,8 @@ pub(crate) struct MemberCursor {
 #[derive(Clone, Default)]
 struct Session {
     next_cursor_ms: u64,
+    /// The number of messages with cursors that have arrived.
+    cursor_count: usize,
     /// The number of the latest set that the peer knows of each region. Empty before a cursor.
     peer_numbers: Vec<u32>,
     /// For each region, the numbers of the sets that may still be sent. Empty before a cursor.
@@ -122,7 +124,10 @@ impl MemberExchange {
         let history = self.genesis.get_member_history();
         session.peer_numbers = cursors.iter().map(|cursor| cursor.number).collect();
         let regions = self.genesis.region_ids().zip(cursors);
-        session.unsent = regions.map(|(region, it)| it.list_missing(&history, region)).collect();
+        let attempt = session.cursor_count;
+        session.cursor_count += 1;
+        session.unsent =
+            regions.map(|(region, it)| it.list_missing(&history, region, attempt)).collect();
         self.send_sets(outputs);
     }
 
@@ -158,11 +163,19 @@ impl MemberExchange {
 
 impl MemberCursor {
     /// Returns the numbers that follow the cursor or, if it is on another branch, that lead to it.
-    fn list_missing(&self, history: &MemberHistory, region: RegionId) -> std::ops::Range<usize> {
+    /// Each `attempt` takes another part of those, so that the fork is found at any depth.
+    fn list_missing(
+        &self,
+        history: &MemberHistory,
+        region: RegionId,
+        attempt: usize,
+    ) -> std::ops::Range<usize> {
         let next_number = (self.number as usize).saturating_add(1);
         let known = history.get_chain(region).get(self.number as usize);
         if known.is_some_and(|known| known.set.compute_link() != self.link) {
-            next_number.saturating_sub(MAX_SETS_PER_CURSOR).max(1)..next_number
+            let part_count = next_number.div_ceil(MAX_SETS_PER_CURSOR);
+            let end = next_number - attempt % part_count * MAX_SETS_PER_CURSOR;
+            end.saturating_sub(MAX_SETS_PER_CURSOR).max(1)..end
         } else {
             next_number..next_number.saturating_add(MAX_SETS_PER_CURSOR)
         }

@@ -57,10 +57,7 @@ fn rotate_key(cluster: &mut Cluster, key_byte: u8) {
 fn long_chain_arrives_through_a_relay_after_an_outage() {
     let mut cluster = Cluster::start();
     cluster.network.isolate_region(0);
-    for replica in 1..=150 {
-        add_learner(&mut cluster, replica, replica + 100);
-        change_members(&mut cluster, MemberChange::Remove(replica));
-    }
+    add_and_remove_learners(&mut cluster, 150, 100);
     assert_eq!(get_set_number(&cluster, 0), 0);
     cluster.network.cut_links(|from, to| from != 1 && to != 1);
     cluster.run_until(10_000, |cluster| get_set_number(cluster, 0) == 300);
@@ -69,15 +66,25 @@ fn long_chain_arrives_through_a_relay_after_an_outage() {
     cluster.drain_and_check(20_000);
 }
 
-#[test]
-fn two_successors_raise_a_fork_alarm_in_every_region() {
+/// Appends `2 * learner_count` sets, which differ for each `first_key_byte`.
+fn add_and_remove_learners(cluster: &mut Cluster, learner_count: u8, first_key_byte: u8) {
+    for replica in 1..=learner_count {
+        add_learner(cluster, replica, first_key_byte + replica);
+        change_members(cluster, MemberChange::Remove(replica));
+    }
+}
+
+/// Restores `ORIGIN` between two calls of `extend_chain`, which get the branch 0 and 1.
+fn assert_fork_raises_an_alarm_in_every_region(extend_chain: fn(&mut Cluster, u8)) {
     let mut cluster = Cluster::start();
-    let height = cluster.regions[ORIGIN].view.height;
-    add_learner(&mut cluster, 1, 101);
-    cluster.run_until(2000, |cluster| get_set_number(cluster, 0) == 1);
+    let region = &cluster.regions[ORIGIN];
+    let (height, signer) = (region.view.height, region.config.signer.clone());
+    extend_chain(&mut cluster, 0);
+    cluster.run_until(2000, |it| get_set_number(it, 0) == get_set_number(it, ORIGIN));
     cluster.network.isolate_region(ORIGIN);
+    cluster.regions[ORIGIN].config.signer = signer;
     cluster.restore_region(ORIGIN, height);
-    add_learner(&mut cluster, 1, 102);
+    extend_chain(&mut cluster, 1);
     cluster.network.heal_links();
     let get_alarm = |cluster: &Cluster, observer: usize| {
         cluster.regions[observer].view.peers[ORIGIN].alarm.clone()
@@ -86,6 +93,22 @@ fn two_successors_raise_a_fork_alarm_in_every_region() {
     let alarm = get_alarm(&cluster, 0).unwrap();
     assert!(matches!(alarm.proof, Some(AlarmProof::MemberSets(_))), "{alarm:?}");
     assert_eq!(alarm.verify(&cluster.regions[0].config.genesis), Ok(()));
+}
+
+#[test]
+fn two_successors_raise_a_fork_alarm_in_every_region() {
+    assert_fork_raises_an_alarm_in_every_region(|cluster, branch| {
+        add_learner(cluster, 1, 101 + branch)
+    });
+}
+
+#[test]
+fn fork_is_found_behind_more_sets_than_one_cursor_is_answered_with() {
+    assert_fork_raises_an_alarm_in_every_region(|cluster, branch| {
+        add_and_remove_learners(cluster, 150, 100 + branch);
+        // Otherwise the heads would reveal the fork.
+        rotate_key(cluster, 252 + branch);
+    });
 }
 
 /// Makes `destination`, which alone is connected, credit a hold under the key with `key_byte`.
