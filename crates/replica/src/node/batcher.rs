@@ -258,3 +258,6 @@ impl Batcher {
         requests.chain(commands).max().unwrap_or(Unsealed::Nothing)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,57 @@
+//! Admission across the two blocks of a round.
+
+use std::ops::Range;
+
+use zledger_types::{AdminAction, AdminRequest, CredentialId, TransferId};
+
+use super::*;
+
+const NOW: Now = Now { monotonic_us: 0, unix_ms: 0 };
+const LAST_HEIGHT: u64 = 9;
+const LARGE_COUNT: u8 = MAX_SMALL_WEIGHT as u8 + 1;
+
+fn create_request(id: u8, action: AdminAction) -> Request {
+    let (id, operator) = (TransferId([id; 16]), CredentialId::default());
+    Request::Administer(Box::new(AdminRequest { id, operator, action }))
+}
+
+fn create_requests(ids: Range<u8>) -> Vec<Request> {
+    ids.map(|id| create_request(id, AdminAction::ResumeDrain(None))).collect()
+}
+
+/// Returns the blocks of one round, and the positions for each of `submissions`.
+fn build_round(
+    submissions: [Vec<Request>; 2],
+) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
+    let mut batcher = Batcher::new(RegionId(0), LAST_HEIGHT, NOW);
+    for (requests, ticket) in submissions.into_iter().zip(0..) {
+        let submission = Submission { covered_height: LAST_HEIGHT, requests };
+        batcher.push_submission((0, ticket), submission, NOW).unwrap();
+    }
+    let (blocks, mut answers) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+    answers.sort_by_key(|(origin, _)| *origin);
+    let get_positions = |Placement { height, positions }| {
+        assert!(positions.iter().all(|position| position.height <= height));
+        positions
+    };
+    (blocks, answers.into_iter().map(|(_, answer)| answer.map(get_positions)).collect())
+}
+
+#[test]
+fn key_in_a_large_and_a_small_submission_is_placed_once() {
+    let (blocks, answers) = build_round([create_requests(0..LARGE_COUNT), create_requests(0..1)]);
+    assert_eq!(blocks[0].requests, create_requests(0..1));
+    assert_eq!(blocks[1].requests, create_requests(1..LARGE_COUNT));
+    let [first, second] = [1, 2].map(|offset| Position { height: LAST_HEIGHT + offset, index: 0 });
+    assert_eq!(answers[0].as_ref().unwrap()[..2], [first, second]);
+    assert_eq!(answers[1], Ok(vec![first]));
+}
+
+#[test]
+fn revocation_refuses_the_large_submission_that_it_overtakes() {
+    let revocation = create_request(255, AdminAction::RevokeCredential(CredentialId([1; 32])));
+    let (blocks, answers) =
+        build_round([create_requests(0..LARGE_COUNT), vec![revocation.clone()]]);
+    assert_eq!(answers[0], Err(SubmitError::StaleLookup));
+    assert!(blocks.iter().flat_map(|block| &block.requests).eq([&revocation]));
+}
