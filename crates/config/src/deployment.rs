@@ -180,6 +180,7 @@ impl Deployment {
             wan_address: get_internal_address(api_address),
             worker_threads: None,
             election_timeout_ms: DEFAULT_ELECTION_TIMEOUT_MS,
+            overlap_rounds: false,
             snapshot_interval: None,
             min_available_bytes: None,
             scrub_bytes_per_second: None,

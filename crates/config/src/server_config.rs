@@ -53,6 +53,9 @@ pub struct ServerConfig {
     /// The shortest time without a leader after which the replica starts an election.
     #[serde(default = "get_default_election_timeout_ms")]
     pub election_timeout_ms: u64,
+    /// Whether the leader trades CPU and syncs for a lower latency under light load.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub overlap_rounds: bool,
     /// The work between snapshots, in units of one transfer, if not the replica's default. A lower
     /// value shortens a restart and writes more to disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]

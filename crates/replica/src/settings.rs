@@ -8,6 +8,10 @@ use zledger_types::LinkSettings;
 pub struct Settings {
     /// The shortest time without a leader after which a replica starts an election.
     pub election_timeout_ms: u64,
+    /// Whether the leader proposes a round while one small block is still uncommitted. It saves
+    /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
+    /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
+    pub overlap_rounds: bool,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The number of replicas that hold mirrors of the other regions.
@@ -37,6 +41,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             election_timeout_ms: 300,
+            overlap_rounds: false,
             link: LinkSettings::default(),
             mirror_holder_count: 3,
             tolerated_rollbacks: 1,

@@ -98,6 +98,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let defaults = Settings::default();
     let settings = Settings {
         election_timeout_ms: config.election_timeout_ms,
+        overlap_rounds: config.overlap_rounds,
         link: config.link,
         snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
         min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),

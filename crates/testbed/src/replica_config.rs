@@ -23,6 +23,8 @@ const MAX_WORKER_THREADS: usize = 8;
 /// With more replicas than cores, a healthy leader can wait for the CPU longer than the default
 /// election timeout.
 const OVERSUBSCRIBED_ELECTION_TIMEOUT_MS: u64 = 1500;
+/// With fewer cores for each replica, overlapping rounds take CPU and syncs from the others.
+const MIN_OVERLAP_CORES_PER_REPLICA: usize = 4;
 
 /// Everything that a replica's configuration refers to.
 pub(crate) struct ConfigWriter<'a> {
@@ -38,7 +40,7 @@ impl ConfigWriter<'_> {
     pub(crate) async fn write_config(&self, replica: &ReplicaName) -> Result<()> {
         let options = self.options;
         let region = options.topology.find_region(&replica.region)?;
-        let (worker_threads, election_timeout_ms) =
+        let MachineDefaults { worker_threads, election_timeout_ms, overlap_rounds } =
             choose_defaults(options.topology.list_replicas().len());
         let relative_paths = ReplicaPaths::from_directory(Path::new(""));
         let relative_root = Path::new(ReplicaPaths::CLUSTER_DIRECTORY);
@@ -57,6 +59,7 @@ impl ConfigWriter<'_> {
             wan_address: self.ports.get_internal_address(region, replica.index),
             worker_threads: Some(options.worker_threads.unwrap_or(worker_threads)),
             election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
+            overlap_rounds,
             snapshot_interval: options.snapshot_interval,
             min_available_bytes: options.min_available_bytes,
             scrub_bytes_per_second: None,
@@ -102,18 +105,22 @@ pub(crate) fn load_previous_base_port(options: &ClusterOptions) -> Option<u16> {
     ServerConfig::load(&paths.config).ok().map(|config| config.api_address.port())
 }
 
-/// Returns the worker threads and election timeout for `process_count` replicas on this machine.
-fn choose_defaults(process_count: usize) -> (usize, u64) {
+/// The settings that depend on how many replicas share this machine.
+struct MachineDefaults {
+    worker_threads: usize,
+    election_timeout_ms: u64,
+    overlap_rounds: bool,
+}
+
+fn choose_defaults(process_count: usize) -> MachineDefaults {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let worker_threads =
-        (WORKER_THREADS_PER_CORE * core_count / process_count).clamp(1, MAX_WORKER_THREADS);
-    let is_oversubscribed = process_count > core_count;
-    (
-        worker_threads,
-        if is_oversubscribed {
-            OVERSUBSCRIBED_ELECTION_TIMEOUT_MS
-        } else {
-            DEFAULT_ELECTION_TIMEOUT_MS
+    MachineDefaults {
+        worker_threads: (WORKER_THREADS_PER_CORE * core_count / process_count)
+            .clamp(1, MAX_WORKER_THREADS),
+        election_timeout_ms: match process_count > core_count {
+            true => OVERSUBSCRIBED_ELECTION_TIMEOUT_MS,
+            false => DEFAULT_ELECTION_TIMEOUT_MS,
         },
-    )
+        overlap_rounds: core_count >= MIN_OVERLAP_CORES_PER_REPLICA * process_count,
+    }
 }

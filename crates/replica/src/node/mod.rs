@@ -39,6 +39,9 @@ pub(crate) const TICK_US: u64 = 10_000;
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 /// The most payload that may wait in the executor's queue.
 const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
+/// The largest block that another round may overlap: about 20 transfers. Behind a larger one, the
+/// saved wait is not worth the smaller batches.
+const MAX_OVERLAPPED_BYTES: usize = 1024;
 
 /// An input of [`Node`].
 pub enum NodeInput {
@@ -154,6 +157,8 @@ pub struct Node {
     reads: Reads,
     /// The last block that was passed to the executor.
     dispatched_height: u64,
+    /// The payload size of the last block that this replica proposed.
+    proposed_bytes: usize,
     /// The last height and the payload size of each dispatch that is not yet executed.
     unexecuted: VecDeque<(u64, u64)>,
     unexecuted_bytes: u64,
@@ -174,6 +179,7 @@ impl Node {
             leader_state: None,
             tickets: Tickets::new(seed >> 1),
             reads: Reads::default(),
+            proposed_bytes: 0,
             unexecuted: VecDeque::new(),
             unexecuted_bytes: 0,
             next_tick_us: 0,
@@ -262,14 +268,21 @@ impl Node {
         }
     }
 
-    /// Proposes the blocks that are due, and returns when the next one may be. Batching is
-    /// self-clocked: a round starts when the previous one is committed. Overlapping rounds save no
-    /// latency when syncs are scarce; see `journal/spare-followers.md`.
+    /// Batching is self-clocked: a round starts when the previous one is committed, or, with
+    /// [`overlap_rounds`](crate::Settings::overlap_rounds), when only one small block is not.
+    fn can_start_round(&self, last_index: u64) -> bool {
+        let can_overlap =
+            self.context.settings.overlap_rounds && self.proposed_bytes <= MAX_OVERLAPPED_BYTES;
+        last_index <= self.dispatched_height + u64::from(can_overlap)
+    }
+
+    /// Proposes the blocks that are due, and returns when the next one may be.
     fn propose_blocks(&mut self, now: Now, ports: &impl Ports) -> Option<u64> {
         let last_index = self.consensus.get_status().last_index;
+        let can_start_round = self.can_start_round(last_index);
         let (_, batcher) = self.leader_state.as_mut()?;
         batcher.advance(now, self.context.history.get_height());
-        if last_index > self.dispatched_height {
+        if !can_start_round {
             return None;
         }
         let due_time_us = batcher.get_due_time_us();
@@ -278,7 +291,9 @@ impl Node {
         }
         let (blocks, answers) = batcher.build_round(last_index + 1, now);
         for (height, block) in (last_index + 1..).zip(blocks) {
-            let index = self.consensus.propose(block.encode().into());
+            let payload = block.encode();
+            self.proposed_bytes = payload.len();
+            let index = self.consensus.propose(payload.into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
         }
         answers.into_iter().for_each(|answer| self.send_answer(answer, ports));
