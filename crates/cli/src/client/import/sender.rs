@@ -2,8 +2,6 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    fs::{File, OpenOptions},
-    io::Write,
     path::Path,
     rc::Rc,
 };
@@ -17,7 +15,7 @@ use zledger_client::{
 };
 use zledger_types::{BankId, Genesis};
 
-use super::{FileArguments, Item, Options, Rows};
+use super::{FileArguments, Item, Options, Rows, receipts::ReceiptFile};
 
 /// What became of one row.
 #[derive(Clone)]
@@ -94,7 +92,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     async fn send_lane(
         &self,
         lane: &Lane,
-        receipts: Option<&File>,
+        receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
         let mut results = Vec::with_capacity(lane.row_indexes.len());
@@ -114,9 +112,8 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
             };
             let (actual, expected) = (reply.results.len(), items.len());
             ensure!(actual == expected, "a reply has {actual} results for {expected} rows");
-            if let Some(mut file) = receipts.filter(|_| !reply.receipts.is_empty()) {
-                let line = serde_json::to_string(&reply)? + "\n";
-                (file.write_all(line.as_bytes()).and_then(|()| file.sync_data()))
+            if let Some(file) = receipts.filter(|_| !reply.receipts.is_empty()) {
+                file.append_reply(&reply)
                     .context("cannot write to the --receipts file; run the import again")?;
             }
             results.extend(reply.results.into_iter().map(|result| match result {
@@ -175,7 +172,7 @@ impl Sender<'_, TransferRequest> {
     }
 }
 
-fn open_receipt_file(path: &Path) -> Result<File> {
-    let file = OpenOptions::new().create(true).append(true).open(path);
+fn open_receipt_file(path: &Path) -> Result<ReceiptFile> {
+    let file = ReceiptFile::open(path);
     file.with_context(|| format!("cannot open {}; nothing was sent", path.display()))
 }
