@@ -58,6 +58,14 @@ def test_every_write_leaves_a_receipt_that_the_auditor_verifies(
     assert "verified results: 6;" in verdict
 
 
+def test_trailing_zeros_are_not_decimals(cluster: LocalCluster) -> None:
+    bank = cluster.create_client("bank-1")
+    payer, payee = cluster.open_account("sg", 1, "1000"), cluster.open_account("sg", 1)
+    for amount in (Decimal("400.00") * Decimal("0.25"), Decimal("0.500"), Decimal(200)):
+        bank.send_transfer(build_transfer(payer, payee, str(amount)))
+    assert bank.get_account(payee).available == Decimal("300.50")
+
+
 def test_bad_input_is_refused_with_its_cause(cluster: LocalCluster) -> None:
     bank, request = cluster.create_client("bank-1"), build_transfer("sg:1:1", "sg:2:1", "1.001")
     with pytest.raises(RefusedError, match="EUR has at most 2 decimals"):

@@ -22,9 +22,16 @@ def _refuse_float(value: object) -> object:
     return value
 
 
+def _format_amount(amount: Decimal) -> str:
+    """Omit trailing zeros, which arithmetic adds and the API counts as decimals."""
+    text = f"{amount:f}"
+    return text.rstrip("0").removesuffix(".") if "." in text else text
+
+
 Amount = Annotated[
     Decimal, BeforeValidator(_refuse_float), PlainSerializer(lambda amount: f"{amount:f}")
 ]
+RequestAmount = Annotated[Decimal, BeforeValidator(_refuse_float), PlainSerializer(_format_amount)]
 AccountId = Annotated[str, Field(pattern=r"^[^:/?#%]+:[0-9]+:[0-9]+$")]
 Deadline = Annotated[
     AwareDatetime,
@@ -58,7 +65,7 @@ class TransferRequest(Request):
     id: UUID
     debit_account: AccountId
     credit_account: AccountId
-    amount: Amount
+    amount: RequestAmount
     currency: str
     reference: str | None = None
     deadline: Deadline | None = None
@@ -70,7 +77,7 @@ class SupplyRequest(Request):
 
     id: UUID
     account: AccountId
-    amount: Amount
+    amount: RequestAmount
     currency: str
 
 
