@@ -183,6 +183,7 @@ fn generate_settings(random: &mut Random) -> Settings {
             filter_cache_bytes: random.choose_item(&[0, 8 << 10, 1 << 20]),
             step_entries: random.draw_logarithmic(16..=1024) as usize,
         },
+        overlap_rounds: random.draw_bool(0.5),
         ..Settings::default()
     }
 }
