@@ -21,6 +21,10 @@ const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
 /// While a snapshot is written, the merges of the id index get one of this many steps.
 const STEPS_PER_MERGE_STEP: u64 = 8;
+/// A file system may pass freed space to the device as a discard, which blocks it for longer than
+/// a write. One step frees this many parcels of each outbox, and their size counts several times.
+const DISCARD_STEP_PARCEL_COUNT: u64 = 16;
+const DISCARD_COST_FACTOR: u64 = 4;
 /// The multiple of the budget that an idle replica uses, since no client waits for its disk.
 const IDLE_BUDGET_FACTOR: u64 = 16;
 
@@ -33,6 +37,8 @@ pub struct Maintenance {
     snapshot: Option<PendingSnapshot>,
     /// The height of the stored base snapshot, or 0.
     base_height: u64,
+    /// For each region, the first hold parcel that the stored snapshot needs.
+    first_needed_parcels: Vec<u64>,
     step_count: u64,
     next_file_sync_us: u64,
     scrub: Scrub,
@@ -51,6 +57,7 @@ impl Maintenance {
             activity: ActivityMaintainer::default(),
             snapshot: None,
             base_height,
+            first_needed_parcels: Vec::new(),
             step_count: 0,
             next_file_sync_us: 0,
         }
@@ -98,10 +105,22 @@ impl Maintenance {
         let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
         if snapshot.can_publish(history)? {
             self.scrub.snapshot_height = snapshot.height();
+            self.first_needed_parcels = snapshot.first_unresolved_parcels().to_vec();
             self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
             self.context.is_writing_snapshot.store(false, Ordering::Relaxed);
         }
         Ok(byte_count)
+    }
+
+    /// Returns the cost in bytes. Unless space is short, it yields to all `other_cost`.
+    fn step_discard(&self, other_cost: u64) -> io::Result<u64> {
+        if (other_cost > 0 || self.is_draining()) && !self.context.health.is_low_on_space() {
+            return Ok(0);
+        }
+        let files = &self.context.history.files;
+        let byte_count =
+            files.discard_resolved_holds(&self.first_needed_parcels, DISCARD_STEP_PARCEL_COUNT)?;
+        Ok(byte_count * DISCARD_COST_FACTOR)
     }
 
     fn get_bytes_per_second(&self) -> u64 {
@@ -143,7 +162,8 @@ impl Actor for Maintenance {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;
         }
-        let delay_us = match self.step_indexes()? + self.step_snapshot()? {
+        let cost = self.step_indexes()? + self.step_snapshot()?;
+        let delay_us = match cost + self.step_discard(cost)? {
             0 => self.step_scrub(start_us)?,
             // Memtables would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,

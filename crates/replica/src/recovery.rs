@@ -174,7 +174,7 @@ fn load_derived(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let files = Files::open(disk, genesis.regions().len(), &layout.lengths)?;
-    files.discard_resolved_holds(&ledger.get_first_unresolved_parcels())?;
+    files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     Ok((snapshot, files, index))
 }
 

@@ -95,6 +95,11 @@ impl PendingSnapshot {
         self.position.height
     }
 
+    /// For each region, the first hold parcel that a restart from this snapshot reads.
+    pub fn first_unresolved_parcels(&self) -> &[u64] {
+        &self.position.first_unresolved_parcels
+    }
+
     /// Returns the number of bytes written, which is 0 once all chunks are.
     pub fn write_chunks(&mut self) -> io::Result<u64> {
         let mut byte_count = 0;
@@ -120,7 +125,6 @@ impl PendingSnapshot {
         history.files.sync()?;
         history.files.activity.sync()?;
         self.writer.finish()?;
-        history.files.discard_resolved_holds(&self.position.first_unresolved_parcels)?;
         tracing::info!(height = self.position.height, "wrote a snapshot");
         Ok(self.base_height)
     }

@@ -131,10 +131,18 @@ impl Files {
             .chain([&self.checkpoints])
     }
 
-    /// Frees the space of the hold parcels before each region's index in `first_unresolved_parcels`.
-    pub fn discard_resolved_holds(&self, first_unresolved_parcels: &[u64]) -> io::Result<()> {
-        let mut peers = self.peers.iter().zip(first_unresolved_parcels);
-        peers.try_for_each(|(peer, &index)| peer.holds.records.discard_before(index))
+    /// Frees the space of up to `max_count` hold parcels before each region's index in
+    /// `first_unresolved_parcels`, and returns their size.
+    pub fn discard_resolved_holds(
+        &self,
+        first_unresolved_parcels: &[u64],
+        max_count: u64,
+    ) -> io::Result<u64> {
+        let outboxes = self.peers.iter().map(|peer| &peer.holds.records);
+        let discard = |(outbox, &end_index): (&RecordFile, &u64)| {
+            outbox.discard_before(end_index.min(outbox.get_first_index().saturating_add(max_count)))
+        };
+        outboxes.zip(first_unresolved_parcels).map(discard).sum()
     }
 
     pub fn get_stream(&self, peer: RegionId, stream: Stream) -> &HashedFile {

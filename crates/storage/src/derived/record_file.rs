@@ -87,15 +87,23 @@ impl RecordFile {
         self.end_offsets.sync()
     }
 
+    /// Returns the index of the first record that was not discarded through this handle.
+    pub fn get_first_index(&self) -> u64 {
+        self.first_index.load(Ordering::SeqCst)
+    }
+
     /// Frees the disk space of the records before `index` by punching a hole, so the apparent file
     /// size stays. `index` must not exceed the `length` of any later [`open`](Self::open).
-    pub fn discard_before(&self, index: u64) -> io::Result<()> {
-        if index <= self.first_index.load(Ordering::SeqCst) {
-            return Ok(());
+    /// Returns the size of the records that were not discarded before.
+    pub fn discard_before(&self, index: u64) -> io::Result<u64> {
+        let first_index = self.get_first_index();
+        if index <= first_index {
+            return Ok(0);
         }
-        let offset = read_start_offset(&self.end_offsets, index)?;
+        let [start, end] = [first_index, index].map(|it| read_start_offset(&self.end_offsets, it));
+        let (start, end) = (start?, end?);
         self.first_index.fetch_max(index, Ordering::SeqCst);
-        self.records.discard_before(offset)
+        self.records.discard_before(end).map(|()| end - start)
     }
 
     fn read_unchecked(&self, index: u64) -> io::Result<Bytes> {
