@@ -1,8 +1,8 @@
 //! Replay pacing. A log cannot reorder, so deliveries are throttled before they are proposed.
 //!
 //! The pacer learns the p99 latency of local requests while the leader has no bulk work. During a
-//! replay it steers the rate so that one local request in ten is slower than that. The replay's own
-//! p99 is then about 1.5 times the normal one. Counting a tenth needs far fewer samples than
+//! replay it steers the rate so that one local request in ten is slower than a limit a little above
+//! that, which keeps the replay's own p99 under twice the normal one. Counting a tenth needs far fewer samples than
 //! measuring a p99, and a single stall does not dominate it. The floor is far above the live arrival
 //! rate, so a backlog always shrinks. See `journal/replay-pacing.md`.
 
@@ -17,7 +17,9 @@ const MAX_RATE: f64 = 2_000_000.0;
 const SLICE_SECONDS: f64 = 0.0025;
 /// When rounds are too rare to carry the floor rate in such slices, the bucket fills up to this.
 const MAX_FLOOR_SLICE_WEIGHT: f64 = 4096.0;
-/// The share of local requests that may exceed the normal p99 during a replay.
+/// A local request is slow above this percentage of the normal p99.
+const SLOW_PERCENT: u64 = 125;
+/// The share of local requests that may be slow during a replay.
 const TARGET_SLOW_SHARE: f64 = 0.1;
 /// The relative change of the rate after a period without a slow request, and its lower limit.
 const MAX_INCREASE: f64 = 0.05;
@@ -98,7 +100,8 @@ impl Pacer {
     }
 
     fn adjust_rate(&mut self, latencies_us: &[u64]) {
-        let slow_count = latencies_us.iter().filter(|&&us| us > self.normal.p99_us).count();
+        let limit_us = self.normal.p99_us * SLOW_PERCENT / 100;
+        let slow_count = latencies_us.iter().filter(|&&us| us > limit_us).count();
         let slow_share = slow_count as f64 / latencies_us.len().max(1) as f64;
         let change = (MAX_INCREASE * (1.0 - slow_share / TARGET_SLOW_SHARE)).max(-MAX_DECREASE);
         self.rate = (self.rate * (1.0 + change)).clamp(MIN_RATE, MAX_RATE);
@@ -166,16 +169,16 @@ mod tests {
     }
 
     #[test]
-    fn rate_converges_where_a_tenth_of_requests_exceed_the_normal_p99() {
-        // A delay of 90 us moves the p90 to the normal p99.
-        let delivered = run_replay(false, |rate| (rate / 10_000.0) as u64);
+    fn rate_converges_where_a_tenth_of_requests_are_slow() {
+        // The normal p99 is 1,990 us. A delay of 587 us moves the p90 to 125% of that.
+        let delivered = run_replay(false, |rate| 497 + (rate / 10_000.0) as u64);
         assert!((800_000.0..1_000_000.0).contains(&delivered), "{delivered}");
     }
 
     #[test]
     fn latencies_under_bulk_work_are_not_learned_as_normal() {
-        // The limit stays `INITIAL_P99_US`, which a delay of 3,100 us moves the p90 to.
-        let delivered = run_replay(true, |rate| 3000 + (rate / 10_000.0) as u64);
+        // A delay of 4,350 us moves the p90 to 125% of `INITIAL_P99_US`.
+        let delivered = run_replay(true, |rate| 4250 + (rate / 10_000.0) as u64);
         assert!((900_000.0..1_100_000.0).contains(&delivered), "{delivered}");
     }
 
