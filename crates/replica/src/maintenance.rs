@@ -63,10 +63,13 @@ impl Maintenance {
         }
     }
 
-    /// Returns the number of bytes written.
+    /// Returns the number of bytes written. Merges yield to a replay and to a snapshot.
     fn step_id_index(&mut self) -> io::Result<u64> {
         self.step_count += 1;
         let index = &self.context.history.index;
+        if self.is_draining() && !index.has_urgent_work() {
+            return Ok(0);
+        }
         if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
             && !index.is_backlogged()
             && !self.step_count.is_multiple_of(STEPS_PER_MERGE_STEP)

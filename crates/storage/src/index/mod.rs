@@ -45,6 +45,8 @@ const SCRUB_PAGE_COUNT: u64 = 16;
 const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
+/// With this many runs, each of which a lookup probes, a merge is urgent.
+const URGENT_RUN_COUNT: usize = 48;
 /// [`Index::is_full`] holds from this many pending flushes.
 const FULL_FLUSH_COUNT: usize = 16;
 
@@ -204,6 +206,12 @@ impl Index {
             ingest.inserted_height = ingest.inserted_height.max(height);
             ingest.freeze_memtable();
         }
+    }
+
+    /// Returns whether a flush is pending, or merges were postponed for too long.
+    pub fn has_urgent_work(&self) -> bool {
+        !self.shared.ingest.lock().pending_flushes.is_empty()
+            || self.shared.version.load().runs.len() >= URGENT_RUN_COUNT
     }
 
     /// Returns whether memtables are accumulating. Memory is bounded only if the caller then stops

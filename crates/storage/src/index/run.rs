@@ -38,7 +38,6 @@ impl Run {
     ) -> io::Result<Self> {
         let name = format_run_name(index_name, id);
         let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
-        file.bypass_cache();
         let (length, expected_length) =
             (file.get_length()?, page_count.saturating_mul(PAGE_SIZE as u64));
         if (stored_id, length) != (id, expected_length) {

@@ -34,7 +34,6 @@ impl RunWriter {
     pub fn create(disk: &dyn Disk, index_name: &str, id: u64, pair_count: u64) -> io::Result<Self> {
         let name = format_run_name(index_name, id);
         let file = StoredFile::create(disk, &name, MAGIC, [id, pair_count])?;
-        file.bypass_cache();
         let run = Run { file, id, pair_count, page_count: 0 };
         let create_output =
             |next_page_index| PageOutput { run_id: id, next_page_index, pages: Vec::new() };
