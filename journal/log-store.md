@@ -22,7 +22,7 @@ A C probe ran 21 threads, each with its own file and a target of 1,500 writes an
 
 - Zero-filling doubles the rate when each sync touches new blocks. With 512 B, seven of eight syncs stay in a block that is already written, and the difference is within the noise.
 - Large zero writes create large folios, and the kernel then charges 1 MiB of dirty data for each 512 B write. Latency did not change, so this appears to be accounting and not device traffic. It would still distort I/O statistics and dirty throttling, so zeros are written 4 KiB at a time.
-- `O_DIRECT` did not win beyond the noise. It would take recent entries out of the page cache, where lookups and catch-up read them. Not used.
+- `O_DIRECT` did not win beyond the noise. It would take recent entries out of the page cache, where lookups and catch-up read them. A later probe below saturation reversed this: see [direct-writes.md](direct-writes.md).
 
 ## The cost of the zeros
 
@@ -46,7 +46,7 @@ Now the filling follows the writer: the next segment is complete when 90% of the
 
 The 500 B rounds are too short for a fill step to become due, so they show a segment that is already filled. At saturation the zeros cost what they save. Steps of 64 KiB gained about as much at 4 kB and lost at saturation (p99 8.1 against 6.5 ms, and 5.0 against 4.4 ms), so steps are 256 KiB.
 
-Chosen: buffered writes into segments that are zero-filled at the writer's pace. Never calling the preallocator gives the `fallocate` design. Neither design reached 1,000 syncs/s of 40 kB on each of 21 logs: both saturate near 500, so 40 MB/s per replica needs batches of 80 kB or more.
+Chosen: writes into segments that are zero-filled at the writer's pace. Never calling the preallocator gives the `fallocate` design. Neither design reached 1,000 syncs/s of 40 kB on each of 21 logs: both saturate near 500, so 40 MB/s per replica needs batches of 80 kB or more.
 
 ## Torn or corrupt
 

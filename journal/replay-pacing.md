@@ -24,12 +24,56 @@ The two runs that would have tested no zero-filling and two uncommitted blocks d
 - Spare followers do not help during a fast replay.
 - The seconds after a drain are as slow as the drain. Mirror scans, index merges and snapshots that waited for it all start then.
 
-## Choice
+## The first tuning
 
-Feedback stays, because a fixed rate is right for only one machine, but between narrower limits: a slice of 768, a target of 1.4x, and a floor of 260,000/s, which drains the reference backlog in under a minute. Background writes sync every 256 KiB instead of every MiB, at 8 MiB/s instead of 16, on threads of lower priority, and QUIC has its own threads. These were changed together and measured only together, in the reference run of `docs/performance.md`.
+Feedback stays, because a fixed rate is right for only one machine, but between narrower limits: a slice of 768, a target of 1.4x, and a floor of 260,000/s, which drains the reference backlog in under a minute. Background writes sync every 256 KiB instead of every MiB, at 8 MiB/s instead of 16, on threads of lower priority, and QUIC has its own threads. These were changed together, and never measured on an idle machine.
 
 The small slice had a flaw. In a reference run during which the host took 40% of the virtual CPUs' time, a region committed only about 100 blocks/s. Slices of 768 then carried half of the floor, and the drain took 105 s. The bucket now keeps filling at the floor rate, up to 4,096, when blocks are rare.
 
-## What is left
+## Where the time went
 
-A 15 s drain needs 1.1 million/s. Replay inside Raft entries cannot give that at this p99, because a local transfer waits for the sync and the execution of the slice in its block. Staging parcels on the replicas ahead of time, and ordering only their ranges, is not built.
+Timestamps in the leader split a request's latency into stages. At 775,000/s, on an idle machine:
+
+| Stage, p50 in ms | No replay | Replay |
+|---|---|---|
+| Waiting for the previous commit, and wake-ups | 1.1 | 1.6 |
+| Commit | 1.2 | 2.0 |
+| Execution of the block | 0.1 | 1.1 |
+
+The unidentified limit above was the commit cycle: 400 blocks/s times the slice.
+
+## Inside Raft entries, or staged ahead
+
+The plan was to stage parcels on the replicas and order only their ranges, on the guess that the disk could not sync 380 MB/s in small writes. A probe of both write patterns for 21 replicas, on two 8-core machines, refuted that.
+
+| Pattern | Sync p50, ms | Sync p99, ms |
+|---|---|---|
+| No replay | 0.47-0.60 | 1.42-2.39 |
+| 18 kB in each log sync | 0.69, 0.78 | 2.41, 2.71 |
+| Staged in synced writes of 256 KiB | 0.85, 0.92 | 3.14, 3.92 |
+| Staged in synced writes of 1 MiB | 0.71, 0.71 | 2.38, 2.56 |
+
+Staging saves no disk time, and leaves execution where it is. It could save part of the 0.8 ms that a commit grows by, but every reader of the log (repair, rejoin, scrub, backup, export) would need a second store. It was not built beyond this probe.
+
+## Split rounds
+
+A round now proposes two blocks with one append and one sync: the small submissions, then the slice. The first is executed and answered at once, and the slice executes while the next round commits. Windows of 1.5 s in one drain, latency inside the leader:
+
+| Variant | Rate, 1,000/s | Wait for execution p50, ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| One block | 854 | 1.6 | 6.0 | 14.5 |
+| **Two blocks** | 810, 832 | 0.1 | 4.8, 4.8 | 12.5, 11.7 |
+| Two blocks, three unexecuted slices instead of two | 856 | 0.2 | 5.1 | 32.2 |
+| Two blocks, a lower rate | 713 | 0.1 | 3.6 | 9.6 |
+| Two blocks, a higher rate | 917 | 0.2 | 6.0 | 18.7 |
+
+Two rounds in flight, executing on followers only every 10 ms, no zero-filling, and not indexing credits each changed nothing beyond the noise. The commit "Add switches and probes for the replay variants" has the switches that remained, and the next commit reverts it.
+
+## Steering by the tail
+
+The mean says little about the p99 that the limit is on. The pacer now learns the normal p99, and steers the rate so that a tenth of the requests exceed a multiple of it. With a multiple of 1, the reference drain took 42 s at a p50 of 3.2 ms, near the floor. Its p99 was 51 to 86 ms all the same, from two causes that no pacer could see:
+
+- A snapshot or a mirror scan held the account table when the replay began, and execution copied 32 KiB for nearly every credit, with eight page faults each. Shared pages now keep changed rows aside.
+- After a long outage the replay starts as a flush, 2 s before the link reconciles. The mirrors did not count a flush as a replay, and started their scans in those 2 s.
+
+[thread-placement.md](thread-placement.md) and [direct-writes.md](direct-writes.md) have the other changes.
