@@ -22,6 +22,9 @@ const PACKET_BYTES: u64 = DATAGRAM_BYTES as u64;
 const MIN_WINDOW: u64 = 16 * PACKET_BYTES;
 /// The share of the configured rate that is left after IP and UDP headers.
 const PAYLOAD_SHARE: f64 = 0.98;
+/// quinn derives its pace from the window, in bursts of 2 ms, and millisecond timers make each
+/// burst late. Until the real window is full, this multiple of it is reported to compensate.
+const PACING_GAIN: f64 = 1.2;
 
 pub(crate) struct RateControllerFactory {
     pub bandwidth_mbit: u32,
@@ -80,7 +83,7 @@ impl Controller for RateController {
         if keep_alive_window > limit && self.last_sent.elapsed() >= KEEP_ALIVE_INTERVAL / 2 {
             return keep_alive_window;
         }
-        limit
+        if keep_alive_window < limit { (limit as f64 * PACING_GAIN) as u64 } else { limit }
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
