@@ -19,8 +19,9 @@ use crate::error::SessionError;
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// A message's length prefix is a big-endian `u32`.
 const PREFIX_BYTES: usize = 4;
-/// At under 400 packets, a segment stays below quinn's limit of 1,024 gaps.
-const MAX_SEGMENT_BYTES: usize = 512 << 10;
+/// A segment is delivered whole, and a retransmission waits for the segment in transmission, so
+/// this size is the granularity of progress on a narrow link. It is far below quinn's 1,024 gaps.
+const MAX_SEGMENT_BYTES: usize = 128 << 10;
 /// The sender's limit for each lane.
 const MAX_UNACKNOWLEDGED_SEGMENTS: usize = 1024;
 

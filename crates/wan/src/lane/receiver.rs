@@ -144,9 +144,9 @@ mod tests {
     fn bytes_behind_a_missing_segment_are_bounded() {
         let mut reassembler = Reassembler::new(Lane::Control);
         let bytes = Bytes::from(vec![0; MAX_SEGMENT_BYTES]);
-        let refused = (1..1000).find(|sequence| {
+        let refused = (1..4000).find(|sequence| {
             reassembler.insert_segment(create_segment(*sequence, bytes.clone())).is_err()
         });
-        assert_eq!(refused, Some(256));
+        assert_eq!(refused, Some(1024));
     }
 }
