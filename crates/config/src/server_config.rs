@@ -96,7 +96,8 @@ pub struct PeerConfig {
 pub struct RemoteRegionConfig {
     /// The region's name.
     pub name: String,
-    /// The provisioned bandwidth of the link to the region.
+    /// The provisioned bandwidth of the link to the region. 0 selects BBR, for a link of unknown
+    /// rate. It is slower on a known one, and fills its queue (`journal/wan-transport.md`).
     pub bandwidth_mbit: u32,
     /// The UDP addresses of the region's replicas, in index order.
     pub wan_addresses: Vec<SocketAddr>,
@@ -211,12 +212,6 @@ impl ServerConfig {
         for remote in &self.remote_regions {
             if !names.insert(&remote.name) {
                 return Err(format!("region {:?} is configured twice", remote.name));
-            }
-            if remote.bandwidth_mbit == 0 {
-                return Err(format!(
-                    "bandwidth_mbit of region {:?} is 0, expected at least 1",
-                    remote.name
-                ));
             }
         }
         Ok(())
