@@ -21,9 +21,9 @@ pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const PREFIX_BYTES: usize = 4;
 /// A segment is delivered whole, and a retransmission waits for the segment in transmission, so
 /// this size is the granularity of progress on a narrow link. It is far below quinn's 1,024 gaps.
-const MAX_SEGMENT_BYTES: usize = 128 << 10;
+const MAX_SEGMENT_BYTES: usize = 64 << 10;
 /// The sender's limit for each lane.
-const MAX_UNACKNOWLEDGED_SEGMENTS: usize = 1024;
+const MAX_UNACKNOWLEDGED_SEGMENTS: usize = 2048;
 
 /// A class of traffic. Each is ordered and lossless within a session, independently of the others.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]

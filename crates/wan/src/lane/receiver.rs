@@ -147,6 +147,6 @@ mod tests {
         let refused = (1..4000).find(|sequence| {
             reassembler.insert_segment(create_segment(*sequence, bytes.clone())).is_err()
         });
-        assert_eq!(refused, Some(1024));
+        assert_eq!(refused, Some(2047));
     }
 }
