@@ -3,7 +3,8 @@
 use std::fs;
 
 use serde_json::Value;
-use zledger_client::api::OutcomeStatus::Settled;
+use zledger_client::FeedQuery;
+use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
 use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
@@ -170,6 +171,32 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     back_up(&cluster).await;
     cluster.run_json(VERIFY).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 2).await;
+    let bank = cluster.get_client("bank-2");
+    let read_feed =
+        async |cursor| bank.get_events("sg", &FeedQuery { cursor, ..FeedQuery::default() }).await;
+    let [kept, lost] = read_feed(None).await.unwrap().events.try_into().unwrap();
+
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
+    cluster.restart_replicas(&replicas).await;
+    for amount in [3, 4] {
+        cluster.settle_transfer("sg:1:1", "sg:2:1", amount).await;
+    }
+    let error = read_feed(Some(lost.cursor)).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::NotFound), "{error}");
+    assert_eq!(read_feed(Some(kept.cursor)).await.unwrap().events.len(), 2);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 //! instead of a silent gap.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use zledger_types::{BankId, Genesis, RegionId, StatementCursor, encoding::Format};
+use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, encoding::Format};
 
 use crate::error::{Error, Result};
 
@@ -16,7 +16,24 @@ fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
     *hash.0.first_chunk().expect("a hash has 32 bytes")
 }
 
-/// The cursors of one feed: its identity in hex, a hyphen and a sequence number.
+/// An event of a feed, or by default its start.
+///
+/// A region that is restored from a backup gives the sequence numbers of its lost events to new
+/// ones. The height and time of the event's block tell the two apart.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FeedPosition {
+    pub height: u64,
+    pub time_ms: u64,
+    pub sequence: u64,
+}
+
+impl FeedPosition {
+    pub fn new(entry: &AccountEntry, sequence: u64) -> Self {
+        Self { height: entry.position.height, time_ms: entry.time_ms, sequence }
+    }
+}
+
+/// The cursors of one feed: its identity and a [`FeedPosition`], separated by hyphens.
 #[derive(Clone)]
 pub(crate) struct FeedCursors {
     prefix: String,
@@ -29,21 +46,29 @@ impl FeedCursors {
         Self { prefix: format!("{:08x}-", u32::from_be_bytes(checksum)) }
     }
 
-    pub fn encode(&self, sequence: u64) -> String {
-        [&*self.prefix, &sequence.to_string()].concat()
+    pub fn encode(&self, FeedPosition { height, time_ms, sequence }: FeedPosition) -> String {
+        format!("{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
     }
 
     /// The empty string and `0` are the start of every feed.
-    pub fn decode(&self, text: &str) -> Result<u64> {
+    pub fn decode(&self, text: &str) -> Result<FeedPosition> {
         if matches!(text, "" | "0") {
-            return Ok(0);
+            return Ok(FeedPosition::default());
         }
-        text.strip_prefix(&self.prefix).and_then(|sequence| sequence.parse().ok()).ok_or_else(
-            || {
-                let detail = "expected a cursor of this bank's feed in this region of this ledger";
-                Error::for_invalid_field("cursor", text, detail)
-            },
-        )
+        let parse_position = || {
+            let (height, rest) = text.strip_prefix(&self.prefix)?.split_once('-')?;
+            let (time_ms, sequence) = rest.split_once('-')?;
+            let position = FeedPosition {
+                height: u64::from_str_radix(height, 16).ok()?,
+                time_ms: u64::from_str_radix(time_ms, 16).ok()?,
+                sequence: sequence.parse().ok()?,
+            };
+            ((position.height == 0) == (position.sequence == 0)).then_some(position)
+        };
+        parse_position().ok_or_else(|| {
+            let detail = "expected a cursor of this bank's feed in this region of this ledger";
+            Error::for_invalid_field("cursor", text, detail)
+        })
     }
 }
 

@@ -8,7 +8,9 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
-pub(crate) use self::cursor::{FeedCursors, decode_statement_cursor, encode_statement_cursor};
+pub(crate) use self::cursor::{
+    FeedCursors, FeedPosition, decode_statement_cursor, encode_statement_cursor,
+};
 pub(crate) use self::stream::{PageSource, stream_pages};
 use crate::error::{Error, Result};
 

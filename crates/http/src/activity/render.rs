@@ -6,7 +6,7 @@ use zledger_types::{
     StatementSection,
 };
 
-use super::{FeedCursors, encode_statement_cursor};
+use super::{FeedCursors, FeedPosition, encode_statement_cursor};
 use crate::render::{Renderer, convert_reason, convert_time, render_tally};
 
 impl Renderer {
@@ -19,7 +19,7 @@ impl Renderer {
     ) -> impl Iterator<Item = api::FeedEvent> {
         entries.into_iter().zip(1..).map(move |(entry, offset)| api::FeedEvent {
             sequence: after_sequence + offset,
-            cursor: cursors.encode(after_sequence + offset),
+            cursor: cursors.encode(FeedPosition::new(&entry, after_sequence + offset)),
             kind: convert_kind(entry.kind),
             time: convert_time(entry.time_ms),
             original_time: entry.original_time_ms.map(convert_time),

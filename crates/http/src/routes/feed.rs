@@ -11,15 +11,15 @@ use tokio::{
 };
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-use zledger_types::{AccountEntry, BankId, FeedPage, Principal};
+use zledger_types::{AccountEntry, BankId, FeedPage, Principal, ServiceError};
 
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role, format_principal},
     activity::{
-        FeedCursors, NDJSON_CONTENT_TYPE, PageSource, STREAM_PAGE_ITEMS, append_json_line,
-        stream_pages, validate_limit,
+        FeedCursors, FeedPosition, NDJSON_CONTENT_TYPE, PageSource, STREAM_PAGE_ITEMS,
+        append_json_line, stream_pages, validate_limit,
     },
     decode::Query,
     error::{Error, Result},
@@ -78,13 +78,17 @@ pub(crate) async fn get_events<B: Backend>(
         return Err(Error::for_invalid_field("follow", true, "only format=ndjson can follow"));
     }
     let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
-    let mut sequence = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
+    let start = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
     let limit = validate_limit(query.limit, is_paged)?;
+    check_position(&*service.backend, start).await?;
+    let mut sequence = start.sequence;
     if is_paged {
         let FeedPage { entries, has_more } =
             read_page(service.clone(), bank, sequence, limit).await?;
         return (service.render_reply(entries.len(), move |renderer| {
-            let next_cursor = cursors.encode(sequence + entries.len() as u64);
+            let end_sequence = sequence + entries.len() as u64;
+            let end = entries.last().map_or(start, |entry| FeedPosition::new(entry, end_sequence));
+            let next_cursor = cursors.encode(end);
             let events = renderer.render_events(entries, sequence, &cursors).collect();
             Ok(api::FeedPage { events, next_cursor, has_more })
         }))
@@ -106,6 +110,26 @@ pub(crate) async fn get_events<B: Backend>(
         }
     };
     stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await
+}
+
+/// Fails unless the chain has the block of `position`.
+async fn check_position(backend: &impl Backend, position: FeedPosition) -> Result<()> {
+    let FeedPosition { height, time_ms, sequence } = position;
+    if sequence == 0 {
+        return Ok(());
+    }
+    let proofs = match backend.prove_headers(vec![height], height).await {
+        Err(ServiceError::NotFound(_)) => Vec::new(),
+        result => result?,
+    };
+    if proofs.iter().any(|proof| proof.header.time_ms == time_ms) {
+        return Ok(());
+    }
+    let detail = format!(
+        "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
+         restore from a backup; read the feed from its start, and compare it with your books"
+    );
+    Err(Error::new(ProblemCode::NotFound, detail))
 }
 
 async fn read_page<B: Backend>(
