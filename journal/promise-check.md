@@ -70,6 +70,39 @@ A second review found all three old expectations wrong. The id is still compared
 for a refusal, and never after that region said `refunded`. One gap remains: the final lookups ask only
 the source, so a destination that reported a refusal as `held` forever would pass.
 
+## Feeds, statements, gateways and key rotations
+
+The model already had every event at its proven position, so a feed, a statement and a bank's report
+each have one expected value. The extension's author had read the implementation of these features.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A pacs.002 and an import's result have no receipt | A second model for each route | Record each item as the JSON transfer that it must become. Its status joins the linearizability check, and a final read gets its receipt |
+| The digest in a payment's reference | Copying the hash from the implementation | Compare references without it. Conflicts differ in their amount |
+| A following stream never ends by itself | Recording only complete replies | Break it off after 1.5 s, and check the lines that arrived |
+| A statement whose period is not closed | Skipping it | It must be a prefix of the exact one, up to every acknowledged write |
+
+Dev profile, on the shared 32-core machine. Every check passed in every run.
+
+| Seed | Cluster | Requests | Key rotations; leadership transfers | Wall time |
+|---|---|---|---|---|
+| 1 | 3 x 7, the default | 12,514 | 5; 2 | 81 s |
+| 2 | 3 x 7, `--seconds 60` | 26,850 | 13; 8 | 128 s |
+| 3 | 3 x 3, the default on two cores | 9,448 | 5; 6 | 77 s |
+
+The faults were found elsewhere: by following the operator's pages under load, and by reading the code
+between two features. None of them is within the checker's workload.
+
+| Fault | Fix |
+|---|---|
+| After `replace-replica`, the removed leader still returned its last head. `backup create` reported success at height 1,196 of about 2,400 | The head needs a ReadIndex |
+| An isolated replica gave its blocks to a revoked auditor. The log and proofs for a named checkpoint also skipped the ReadIndex | Every reply with a transfer needs one |
+| `backup create --from-disk` compared logs by length, so a deposed leader's could displace acknowledged blocks | Compare the last term first |
+| After a restore that lost blocks, a feed cursor pointed at another event, and its bank skipped new ones | The cursor has its block's height and time. Rereading the cursor's event was rejected: each poll would scan a segment |
+| The status gave any credential the evidence of an invalid parcel, with other banks' transfers | Only the operator and the auditor get it |
+| camt.053 called an interim balance `CLBD` | `ITBD` |
+| A repeated import appended to a torn line of `--receipts` | Remove that line first |
+
 ## The checker can fail
 
 Besides the planted records, two throwaway builds ran on 3 x 3 with seed 1.
