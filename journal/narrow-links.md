@@ -25,16 +25,16 @@ No run had a violation. After the fixes, no link entered autonomous mode during 
 | Hot account, 6 million | 3 | 19.0 s | 18.0 s |
 | 30% refunds | 3 | 19.8 s | 18.4 s |
 | 5% loss | 3 | 19.7 s | 19.6, 18.7 s |
-| 5% loss in bursts of 20 | 3 | 37.1 s | 19.0, 19.5, 17.3 s |
+| 5% loss in bursts of 20 | 3 | 37.1 s | 19.0, 19.5, 17.3, 19.1 s |
 | Leader killed | 3 | 19.3 s | 17.3, 17.4 s |
 | 10 Mbit/s configured as 1000 | 1 | 31.2 s | 23.0, 24.5, 24.6 s (6.0-6.4 Mbit/s) |
 | The same | 3 | 33.5 s | 31.1 s |
-| 20 Mbit/s, both directions | 1 | 9.0, 15.9, 16.2 Mbit/s | 16.6-16.9 Mbit/s, six runs |
+| 20 Mbit/s, both directions | 1 | 9.0, 15.9, 16.2 Mbit/s | 16.1-16.9 Mbit/s, eight runs; 16.3 on the last build |
 | The same | 3 | 8.3 Mbit/s | 14.7-14.8 Mbit/s, three runs |
-| 100 Mbit/s, replay floor raised to 450,000/s | 1 | | 84.9, 85.5 Mbit/s |
-| The same, replay pacer unchanged | 1 | | 58.8, 64.1, 84.8 Mbit/s |
+| 100 Mbit/s, replay floor raised to 450,000/s | 1 | | 84.9, 85.5, 84.7 Mbit/s |
+| The same, replay pacer unchanged | 1 | | 58.8, 64.1, 79.6, 84.8 Mbit/s; 85.8 and 86.3 on the last build |
 | The same | 3 | 50.9 Mbit/s | 42.5 Mbit/s |
-| 1 Mbit/s, 60,000 each way, 500 transfers/s | 3 | 44.0 s | 34.1 s, twice |
+| 1 Mbit/s, 60,000 each way, 500 transfers/s | 3 | 44.0 s | 34.1, 34.1, 32.6 s |
 | 8 regions, 560,000 | 3 | 88.2 s | 7.3, 7.8, 7.9, 9.1 s |
 
 The first five drains are limited by the replay pacer or the CPU. At 100 Mbit/s, 80% of the link is
@@ -47,7 +47,7 @@ the time; the likely cause is that the transport's threads have a low priority.
 **A range without its head repeated the whole window.** Heads and ranges use different connections.
 If an outage began between the two, the range stayed in the receiver's queue, failed its proof against
 the next session's head, and restarted the stream after the sender had queued 48 MiB. That cost 25 s
-at 20 Mbit/s, in three of five runs. A new session now drops such ranges before its first status.
+at 20 Mbit/s, apparently in three of five runs; the log of one was read. A new session now drops such ranges before its first status.
 
 **Control traffic took about 4 Mbit/s of each direction**, estimated from the relay's byte counts: a
 head with its proofs per seal, each sent twice. While holds in either direction or heads lag by two
@@ -70,7 +70,9 @@ a time instead of 256. On one machine, that alone took the drain from 27.7 to 7.
 bulk data, was wrong: they have their own connection. A segment is delivered whole, and its
 retransmission waits for the segment in transmission, so data arrived 1 MiB at a time. With segments of
 64 KiB the backlog fell every 2 to 4 s, but the limit of 1,024 segments then bounded a lane at 64 MiB:
-200 MB at 1000 Mbit/s took 2.65-2.91 s instead of 2.34-2.45 s, on another machine. Segments now have 128 KiB.
+200 MB at 1000 Mbit/s took 2.65-2.91 s instead of 2.34-2.45 s, on another machine. With 128 KiB the
+backlog stood still for up to 8 s. Segments now have 64 KiB and a limit of 2,048, and the 200 MB take
+2.18-2.40 s.
 
 Two smaller changes fill the link:
 
@@ -93,7 +95,7 @@ down by message type.
 
 | Scenario | Rate-based | BBR |
 |---|---|---|
-| 20 Mbit/s | 16.6-16.9 Mbit/s | 15.3, 12.9 Mbit/s |
+| 20 Mbit/s | 16.1-16.9 Mbit/s | 15.3, 12.9 Mbit/s |
 | 5% loss, limited by replay, alternating | 16.3, 17.0 s | 18.8, 15.5 s |
 
 Rate-based control stays the default. `bandwidth_mbit = 0` in `server.toml` selects BBR.
