@@ -144,8 +144,18 @@ pub fn flatten_lists<T>(
     })
 }
 
+/// An exclusive lock on a directory.
+pub struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child that another thread is starting shares the lock until `exec`.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 /// Creates `directory`, and locks it until the result is dropped.
-pub fn lock_directory(directory: &Path) -> io::Result<File> {
+pub fn lock_directory(directory: &Path) -> io::Result<DirectoryLock> {
     let acquire_lock = || {
         std::fs::create_dir_all(directory)?;
         let file = File::open(directory)?;
@@ -153,7 +163,7 @@ pub fn lock_directory(directory: &Path) -> io::Result<File> {
             std::fs::TryLockError::WouldBlock => io::Error::other("another process is using it"),
             std::fs::TryLockError::Error(error) => error,
         })?;
-        Ok(file)
+        Ok(DirectoryLock(file))
     };
     acquire_lock().map_err(|error| add_path(directory, error))
 }

@@ -289,7 +289,9 @@ fn replay_resumes_after_every_page() {
         };
         let replay_one_page = |_| {
             let stop = |_, _| ControlFlow::Break(());
-            replay_export(&servers.get_path("export"), &chains[0].genesis, &options, stop).ok()
+            replay_export(&servers.get_path("export"), &chains[0].genesis, &options, stop)
+                .inspect_err(|error| assert!(error.to_string().contains("interrupted"), "{error}"))
+                .ok()
         };
         let report = (0..20).find_map(replay_one_page).unwrap();
         assert_eq!(report.findings.len(), finding_count, "{report:?}");

@@ -13,7 +13,7 @@ use super::{Disk, File, validate_name};
 #[derive(Debug)]
 pub struct FileSystemDisk {
     path: PathBuf,
-    /// Holds the lock until it is closed.
+    /// Holds the lock.
     directory: fs::File,
 }
 
@@ -47,6 +47,13 @@ impl FileSystemDisk {
             bypasses_cache: false.into(),
             direct: OnceLock::new(),
         }))
+    }
+}
+
+impl Drop for FileSystemDisk {
+    /// Closing is not enough: a child that another thread is starting shares the lock until `exec`.
+    fn drop(&mut self) {
+        _ = self.directory.unlock();
     }
 }
 
