@@ -53,3 +53,16 @@ With 18 million accounts, p99 is about 0.3 ms higher than with 200,000. One run 
 The scrubs of seven replicas on one disk cost about 0.2 ms. Whether that is their reads or their hashing was not isolated; smaller reads and an idle scheduling class are untried. The scrub stays at its rate, because it is what finds damage in time. Even without it, p99 is at the goal and not under it.
 
 The latency runs were too short to contain a snapshot or an index merge.
+
+## Results at full size
+
+Two runs of each scenario with new seeds, and one of `latency`. The host was contended during the second runs.
+
+| Measure | Runs |
+|---|---|
+| Batched transfers/s | 589,000; 572,000 |
+| p99 at 30,000 single requests/s | 4.4; 5.3 ms |
+| p99 at 60,000 single requests/s, for 30 s | 6.6; 11.5 ms |
+| p99 at 3,000/s | 3.58 ms |
+| Commit gap after a kill | 19; 45 ms |
+| Commit gap after a pause | 479; 459 ms |
