@@ -2,8 +2,9 @@
 //!
 //! Linux often wakes a thread on the core of its waker, or behind a running thread, even while other
 //! cores are idle. A replay's threads run for a millisecond at a time, so each such wake-up delays a
-//! commit. Bulk threads therefore use only the upper half of the process's cores. All replicas on a
-//! host choose the same half. See `journal/thread-placement.md`.
+//! commit. Bulk threads therefore use the upper half of the process's cores, and the actors of a
+//! commit the lower half. The HTTP threads may need every core, and have no class. All replicas on
+//! a host choose the same halves. See `journal/thread-placement.md`.
 
 use std::sync::LazyLock;
 
@@ -49,8 +50,9 @@ impl ThreadClass {
     }
 
     fn select_cores(self, cores: &[usize]) -> Option<&[usize]> {
-        let first = if self == Self::Foreground { 0 } else { cores.len() / 2 };
-        (cores.len() >= MIN_CORE_COUNT).then(|| &cores[first..])
+        let (lower, upper) = cores.split_at(cores.len() / 2);
+        let half = if self == Self::Foreground { lower } else { upper };
+        (cores.len() >= MIN_CORE_COUNT).then_some(half)
     }
 }
 
@@ -61,7 +63,7 @@ mod tests {
     #[test]
     fn bulk_threads_get_the_upper_half_of_enough_cores() {
         let cores: Vec<usize> = (4..13).collect();
-        assert_eq!(ThreadClass::Foreground.select_cores(&cores), Some(&cores[..]));
+        assert_eq!(ThreadClass::Foreground.select_cores(&cores), Some(&[4, 5, 6, 7][..]));
         assert_eq!(ThreadClass::Bulk.select_cores(&cores), Some(&[8, 9, 10, 11, 12][..]));
         assert_eq!(ThreadClass::Background.select_cores(&cores[..7]), None);
     }
