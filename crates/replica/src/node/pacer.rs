@@ -108,7 +108,7 @@ impl Pacer {
     }
 }
 
-/// The median of the p99 latencies of recent windows.
+/// The lower quartile of the p99 latencies of recent windows, some of which background work slowed.
 #[derive(Debug)]
 struct NormalLatency {
     p99_us: u64,
@@ -126,7 +126,7 @@ impl NormalLatency {
     /// Applies to a leader that is elected during a replay, or has had few requests.
     const INITIAL_P99_US: u64 = 5_000;
     const WINDOW_SIZE: usize = 2_000;
-    const WINDOW_COUNT: usize = 63;
+    const WINDOW_COUNT: usize = 255;
 
     fn extend(&mut self, latencies_us: Vec<u64>) {
         self.window.extend(latencies_us);
@@ -136,7 +136,7 @@ impl NormalLatency {
             if self.window_p99s_us.len() > Self::WINDOW_COUNT {
                 self.window_p99s_us.pop_front();
             }
-            self.p99_us = select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 50);
+            self.p99_us = select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 25);
         }
     }
 }
