@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zledger_types::{Account, AccountId, AccountStatus, Currency};
 
 use crate::index::{AccountIndex, RowIndex, prefetch_words};
-use crate::pages::Page;
+use crate::pages::{FrozenPage, Page};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 pub(crate) const PAGE_SIZE: usize = 1024;
@@ -185,7 +185,7 @@ impl Accounts {
 /// All accounts at one height, which another thread can read while execution continues.
 #[derive(Debug)]
 pub struct FrozenAccounts {
-    pub(crate) pages: Vec<Arc<Vec<Row>>>,
+    pub(crate) pages: Vec<FrozenPage>,
 }
 
 impl FrozenAccounts {
@@ -205,7 +205,9 @@ impl FrozenAccounts {
             Arc::new(rows)
         };
         std::iter::once(self.pages)
-            .flat_map(move |pages| Vec::from_iter(pages.into_iter().map(compact_page)))
+            .flat_map(move |pages| {
+                Vec::from_iter(pages.into_iter().map(FrozenPage::into_rows).map(compact_page))
+            })
             .flat_map(|page| (0..page.len()).map(move |index| page[index]))
             .filter(is_changed)
             .map(Row::to_account)
@@ -239,7 +241,7 @@ mod tests {
         let changed = [5].into_iter().chain(1024..2048).chain([2100]);
         changed.clone().for_each(|index| _ = accounts.modify(RowIndex(index)));
         let frozen = accounts.freeze();
-        let pages = frozen.pages.clone();
+        let pages = Vec::from_iter(frozen.pages.iter().cloned().map(FrozenPage::into_rows));
         let mut scan = frozen.into_changed_since(1).map(|it| it.id.to_bits() as u32).peekable();
         scan.peek();
         // The table and this test hold each page.

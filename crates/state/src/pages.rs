@@ -11,11 +11,14 @@ use crate::accounts::Row;
 /// A shared page with more changed rows than this is copied, which bounds their linear search.
 const MAX_OVERLAY_SIZE: usize = 64;
 
+/// The offset and the value of each changed row.
+type Overlay = Vec<(usize, Row)>;
+
 /// An owned page is written without an atomic operation.
 pub(crate) enum Page {
     Owned(Vec<Row>),
-    /// The rows as the readers see them, and the offset and present value of those that changed.
-    Shared(Arc<Vec<Row>>, Vec<(usize, Row)>),
+    /// The rows that readers hold, and the changes since.
+    Shared(Arc<Vec<Row>>, Overlay),
 }
 
 impl Page {
@@ -23,9 +26,7 @@ impl Page {
     pub fn get_row(&self, offset: usize) -> &Row {
         match self {
             Self::Owned(rows) => &rows[offset],
-            Self::Shared(rows, overlay) => {
-                overlay.iter().find(|it| it.0 == offset).map_or(&rows[offset], |it| &it.1)
-            }
+            Self::Shared(rows, overlay) => find_row(rows, overlay, offset),
         }
     }
 
@@ -59,17 +60,42 @@ impl Page {
         rows
     }
 
-    /// Returns the present rows, which later changes leave alone.
-    pub fn share(&mut self) -> Arc<Vec<Row>> {
+    /// Returns the present rows, which later changes leave alone. It copies no page.
+    pub fn share(&mut self) -> FrozenPage {
         if let Self::Shared(rows, overlay) = self
-            && overlay.is_empty()
+            && (overlay.is_empty() || Arc::strong_count(rows) > 1)
         {
-            return rows.clone();
+            return FrozenPage { rows: rows.clone(), overlay: overlay.clone() };
         }
         let rows = Arc::new(std::mem::take(self.make_owned()));
         *self = Self::Shared(rows.clone(), Vec::new());
-        rows
+        FrozenPage { rows, overlay: Vec::new() }
     }
+}
+
+/// A page at one height, for a reader.
+#[derive(Clone, Debug)]
+pub(crate) struct FrozenPage {
+    rows: Arc<Vec<Row>>,
+    overlay: Overlay,
+}
+
+impl FrozenPage {
+    pub fn get_row(&self, offset: usize) -> &Row {
+        find_row(&self.rows, &self.overlay, offset)
+    }
+
+    /// Copies the page only if it changed while an earlier reader held it.
+    pub fn into_rows(mut self) -> Arc<Vec<Row>> {
+        for (offset, row) in self.overlay {
+            Arc::make_mut(&mut self.rows)[offset] = row;
+        }
+        self.rows
+    }
+}
+
+fn find_row<'a>(rows: &'a [Row], overlay: &'a Overlay, offset: usize) -> &'a Row {
+    overlay.iter().find(|it| it.0 == offset).map_or(&rows[offset], |it| &it.1)
 }
 
 #[cfg(test)]
@@ -97,7 +123,7 @@ mod tests {
             match random.random_range(0..150) {
                 0 => readers.push((page.share(), expected.clone())),
                 1 | 2 if let Some((rows, expected)) = readers.pop() => {
-                    assert!(rows.iter().map(|row| row.available).eq(expected));
+                    assert!(rows.into_rows().iter().map(|row| row.available).eq(expected));
                 }
                 _ => {}
             }
@@ -107,7 +133,7 @@ mod tests {
     #[test]
     fn few_changes_of_a_shared_page_copy_nothing() {
         let mut page = create_page();
-        let reader = page.share();
+        let reader = page.share().into_rows();
         let address = reader.as_ptr();
         (0..MAX_OVERLAY_SIZE).for_each(|offset| page.modify_row(offset).held = 1);
         drop(reader);

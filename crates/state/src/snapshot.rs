@@ -20,6 +20,7 @@ use crate::accounts::{Accounts, PAGE_SIZE, Row};
 use crate::books::Books;
 use crate::channel::Channel;
 use crate::ledger::Chain;
+use crate::pages::FrozenPage;
 use crate::parallel::{choose_thread_count, map_in_parallel};
 use crate::relations::Relations;
 
@@ -92,7 +93,7 @@ fn create_zero_row() -> Row {
 /// The state after a sealed block. Another thread can encode it while execution continues.
 pub struct Snapshot {
     summary: Summary,
-    pages: Vec<Arc<Vec<Row>>>,
+    pages: Vec<FrozenPage>,
 }
 
 impl Snapshot {
@@ -106,7 +107,7 @@ impl Snapshot {
         let row_count = self.account_count() as usize;
         let stride = (row_count / SAMPLE_ROW_COUNT) | 1;
         let is_changed = |index: &usize| {
-            self.pages[index / PAGE_SIZE][index % PAGE_SIZE].changed_height() > height
+            self.pages[index / PAGE_SIZE].get_row(index % PAGE_SIZE).changed_height() > height
         };
         ((0..row_count).step_by(stride).filter(is_changed).count() * stride) as u64
     }
@@ -119,7 +120,8 @@ impl Snapshot {
     pub fn encode_chunks(self, base_height: u64) -> Vec<Vec<u8>> {
         let summary = Summary { base_height, ..self.summary };
         let (mut chunks, mut sums) = (vec![summary.encode()], BalanceSums::default());
-        let (mut pages, mut chunk) = (self.pages.into_iter(), AccountChunk(Vec::new()));
+        let (mut pages, mut chunk) =
+            (self.pages.into_iter().map(FrozenPage::into_rows), AccountChunk(Vec::new()));
         let mut buffer = Vec::new();
         while pages.len() > 0 {
             let (mut previous, mut skipped_count) = (create_zero_row(), 0);
