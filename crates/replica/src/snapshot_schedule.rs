@@ -10,6 +10,9 @@ const IDLE_DELAY_US: u64 = 900_000;
 /// A burst is this much weight within `BURST_WINDOW_US`. It lasts until a whole window has less.
 const BURST_WEIGHT: u64 = 100_000;
 const BURST_WINDOW_US: u64 = 500_000;
+/// After a burst, each replica waits this much longer than the one before it, so that they do not
+/// all read their tables and write at once.
+const BURST_STAGGER_US: u64 = 1_000_000;
 /// An idle replica takes a snapshot after this fraction of the interval.
 const IDLE_INTERVAL_DIVISOR: u64 = 8;
 /// During a burst, a snapshot waits for this multiple of the interval and half the account count.
@@ -48,7 +51,8 @@ pub(crate) struct SnapshotSchedule {
     weight_since_snapshot: u64,
     window_weight: u64,
     window_start_us: u64,
-    was_burst: bool,
+    /// The time since the last window with a burst, if there was one.
+    burst_age_us: Option<u64>,
     /// The time of the first seal after the last request or delivery.
     quiet_since_us: Option<u64>,
     is_idle: bool,
@@ -72,7 +76,8 @@ impl SnapshotSchedule {
     pub fn record_seal(&mut self, now_us: u64) {
         self.is_idle = now_us - *self.quiet_since_us.get_or_insert(now_us) >= IDLE_DELAY_US;
         if now_us - self.window_start_us >= BURST_WINDOW_US {
-            self.was_burst = self.window_weight >= BURST_WEIGHT;
+            let age_us = self.burst_age_us.map(|age_us| age_us + now_us - self.window_start_us);
+            self.burst_age_us = if self.window_weight >= BURST_WEIGHT { Some(0) } else { age_us };
             (self.window_weight, self.window_start_us) = (0, now_us);
         }
     }
@@ -86,7 +91,8 @@ impl SnapshotSchedule {
         // Each replica's limit is up to a quarter lower, so that they do not all write at once.
         let has_reached =
             |limit: u64| self.weight_since_snapshot >= limit - limit / 4 * rank.0 / rank.1;
-        let is_burst = is_draining || self.was_burst || self.window_weight >= BURST_WEIGHT;
+        let was_burst = self.burst_age_us.is_some_and(|age_us| age_us <= rank.0 * BURST_STAGGER_US);
+        let is_burst = is_draining || was_burst || self.window_weight >= BURST_WEIGHT;
         let needs_base = is_delta_too_large(delta_row_count, account_count, self.is_idle);
         if self.is_idle && (needs_base || has_reached(interval / IDLE_INTERVAL_DIVISOR)) {
             Urgency::Due
