@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{DiskOrigin, RejoinWait};
 
-use crate::cluster::{Cluster, Faults, Options};
+use crate::cluster::{Cluster, Faults, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
 
 const STEP_COUNT: u64 = 3_000;
@@ -233,11 +233,15 @@ impl Simulation {
             cluster.list_members().into_iter().map(|it| cluster.get_status(it).commit_index).max()
         };
         let commit_index = get_commit_index(cluster);
-        cluster.run_ticks(recovery_ticks);
+        let mut last_leader = cluster.find_leader();
+        for _ in 0..recovery_ticks * STEPS_PER_TICK {
+            cluster.run_step();
+            last_leader = cluster.find_leader().or(last_leader);
+        }
         // A leader that commits its own removal steps down, which starts one more election.
-        if self.changes_voters
-            && cluster.find_leader().is_none()
+        if cluster.find_leader().is_none()
             && get_commit_index(cluster) > commit_index
+            && last_leader.is_some_and(|it| !cluster.get_configuration(it).voters.contains(it))
         {
             cluster.run_ticks(recovery_ticks);
         }
