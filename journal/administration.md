@@ -47,9 +47,13 @@ lost keys as working. Refusing self-revocation needs neither: the sender has jus
 A check when the request arrives is not enough. An isolated follower accepts the request, rejoins, and
 forwards it. Passing the credential down to the state machine would add bytes and a lookup to every
 transfer. Instead the leader raises its admission floor at a revocation, which sends such a write back
-through a ReadIndex, and the HTTP layer repeats its check each time the handler resumes. One window
-remains: a replica that executes the revocation between that check and the id lookup, which follows it
-without an await.
+through a ReadIndex, and the HTTP layer repeats its check each time the handler resumes.
+
+That left one window: a replica that executed the revocation between that check and the id lookup
+reported a height above the floor, and the write was recorded. The lookup now checks the credential
+itself, in the view that its reader already holds. That alone was not enough, because the executor
+stored the height before it published the view, so a reader could pair the revocation's height with the
+view before it. Both now change under the view's lock, which a reader took anyway.
 
 ## Graceful shutdown
 

@@ -4,10 +4,10 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
-    PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
+    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
+    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
+    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -35,8 +35,14 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the region's settings, linearizably.
     fn read_settings(&self) -> impl Reply<RegionSettings>;
 
-    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order.
-    fn submit(&self, requests: Vec<Request>, mode: ReceiptMode) -> impl Reply<Acknowledgement>;
+    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
+    /// any revocation of `credential`.
+    fn submit(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+    ) -> impl Reply<Acknowledgement>;
 
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;

@@ -3,7 +3,7 @@
 //! The check is repeated whenever a handler or a reply body is polled. A handler resumes from a
 //! ReadIndex or a commit only after the replica has executed everything before it, so even a replica
 //! that was behind when the request arrived gives no data to a credential that was revoked by then.
-//! The leader refuses writes from such a replica until it has caught up.
+//! A revocation can also be executed during a poll, so [`Backend::submit`] checks each write itself.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};

@@ -56,6 +56,7 @@ impl From<ServiceError> for Error {
             ServiceError::UnknownOutcome(_) => ProblemCode::OutcomeUnknown,
             ServiceError::Overloaded(_) => ProblemCode::Overloaded,
             ServiceError::Stopped(_) => ProblemCode::ChannelStopped,
+            ServiceError::Revoked(_) => ProblemCode::Forbidden,
             ServiceError::NotFound(_) => ProblemCode::NotFound,
         };
         Self::new(code, error)

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, ProblemCode};
-use zledger_types::{Directory, Genesis, Principal, ReceiptMode, RegionId, ReplicaStatus, Request};
+use zledger_types::{
+    ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode, RegionId,
+    ReplicaStatus, Request,
+};
 
 use crate::{
     Backend,
@@ -128,7 +131,7 @@ impl<B: Backend> Service<B> {
     /// Handles a body that holds one write.
     pub async fn handle_write<Document, Id>(
         &self,
-        principal: Principal,
+        ClientIdentity { principal, credential, .. }: ClientIdentity,
         body: Bytes,
         validate: ValidateWrite<Document, Id>,
     ) -> Result<Response>
@@ -137,13 +140,13 @@ impl<B: Backend> Service<B> {
         Id: Display + Serialize + Send + 'static,
     {
         let (id, request) = self.parse_body(principal, body, validate).await?;
-        self.submit_request(id, request).await
+        self.submit_request(credential, id, request).await
     }
 
     /// Handles a body that holds a batch of writes.
     pub async fn handle_batch<Document, Id>(
         &self,
-        principal: Principal,
+        ClientIdentity { principal, credential, .. }: ClientIdentity,
         body: Bytes,
         mode: api::ReceiptMode,
         validate: ValidateWrite<Document, Id>,
@@ -161,7 +164,7 @@ impl<B: Backend> Service<B> {
             api::ReceiptMode::Individual => ReceiptMode::Individual,
             api::ReceiptMode::Shared => ReceiptMode::Shared,
         };
-        let acknowledgement = self.backend.submit(requests, mode).await?;
+        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
         })
@@ -171,11 +174,12 @@ impl<B: Backend> Service<B> {
     /// Submits one valid write, and replies with its outcome under `id`.
     pub async fn submit_request<Id: Display + Serialize + Send + 'static>(
         &self,
+        credential: CredentialId,
         id: Id,
         request: Request,
     ) -> Result<Response> {
         let (item_count, mode) = (request.get_weight(), ReceiptMode::Individual);
-        let acknowledgement = self.backend.submit(vec![request], mode).await?;
+        let acknowledgement = self.backend.submit(credential, vec![request], mode).await?;
         self.render_reply(item_count, move |renderer| {
             renderer.render_result(id, &acknowledgement, 0, mode).into_result().map_err(Error)
         })

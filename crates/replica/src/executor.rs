@@ -75,10 +75,9 @@ impl Executor {
         self.record_work(&block, ports);
         let history = &self.context.history;
         let status = *self.context.consensus_status.lock();
-        history.append(block, header_hash, &checkpoints, status.durable_index)?;
-        if changes_view {
-            let view = Arc::new(self.ledger.get_view());
-            history.publish_view(view.clone());
+        let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
+        history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        if let Some(view) = new_view {
             match seal {
                 Some(seal) => self.publish_seal(seal, view, entry.term, ports),
                 None if status.is_leader => ports.send(GatewayInput::View(view)),

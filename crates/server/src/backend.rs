@@ -7,10 +7,10 @@ use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus, Membership, Position,
-    PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
+    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
+    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
+    RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
+    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -39,8 +39,13 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.0.read_settings()
     }
 
-    fn submit(&self, requests: Vec<Request>, mode: ReceiptMode) -> impl Reply<Acknowledgement> {
-        self.0.submit(requests, mode)
+    fn submit(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+    ) -> impl Reply<Acknowledgement> {
+        self.0.submit(credential, requests, mode)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

@@ -7,8 +7,8 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use zledger_replica::Service;
 use zledger_types::{
-    Account, AccountId, Acknowledgement, PublishedCheckpoint, PublishedProof, ReceiptMode,
-    RegionId, RemoteAccount, Request, RequestKey, ServiceError, TransferRecord,
+    Account, AccountId, Acknowledgement, CredentialId, PublishedCheckpoint, PublishedProof,
+    ReceiptMode, RegionId, RemoteAccount, Request, RequestKey, ServiceError, TransferRecord,
 };
 
 use crate::check::Invocation;
@@ -107,7 +107,7 @@ async fn execute(
 ) -> Result<Reply, ServiceError> {
     Ok(match operation {
         Operation::Submit(requests, mode) => {
-            Reply::Acknowledgement(service.submit(requests, mode).await?)
+            Reply::Acknowledgement(service.submit(CredentialId::default(), requests, mode).await?)
         }
         Operation::ReadAccounts(ids) => Reply::Accounts(service.read_accounts(ids).await?),
         Operation::ReadTransfer(key) => {

@@ -193,4 +193,7 @@ pub enum ServiceError {
     /// channel with the other region (HTTP 503).
     #[error("{0}")]
     Stopped(String),
+    /// Nothing was changed, because the sender's credential is revoked (HTTP 403).
+    #[error("{0}")]
+    Revoked(String),
 }

@@ -116,7 +116,12 @@ impl Backend for ChainBackend {
         None
     }
 
-    async fn submit(&self, _: Vec<Request>, _: ReceiptMode) -> Answer<Acknowledgement> {
+    async fn submit(
+        &self,
+        _: zledger_types::CredentialId,
+        _: Vec<Request>,
+        _: ReceiptMode,
+    ) -> Answer<Acknowledgement> {
         refuse_request()
     }
 

@@ -5,9 +5,9 @@ use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode};
-use zledger_types::{AccountAction, Principal, Request, StatusChange};
+use zledger_types::{AccountAction, ClientIdentity, Principal, Request, StatusChange};
 
-use super::{BatchQuery, Caller, Shared};
+use super::{BatchQuery, Caller, Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role},
@@ -34,12 +34,12 @@ pub(crate) struct AccountQuery {
 )]
 pub(crate) async fn open_account<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::OpenAccount)?;
-    service.handle_write(principal, body, Validator::validate_opening).await
+    check_role(identity.principal, Operation::OpenAccount)?;
+    service.handle_write(identity, body, Validator::validate_opening).await
 }
 
 /// Opens up to 8,192 accounts of the calling bank.
@@ -50,12 +50,12 @@ pub(crate) async fn open_account<B: Backend>(
 )]
 pub(crate) async fn open_accounts<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     Query(query): Query<BatchQuery>,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::OpenAccount)?;
-    service.handle_batch(principal, body, query.receipts, Validator::validate_opening).await
+    check_role(identity.principal, Operation::OpenAccount)?;
+    service.handle_batch(identity, body, query.receipts, Validator::validate_opening).await
 }
 
 /// Reads up to 8,192 accounts of this region in one linearizable read.
@@ -116,12 +116,12 @@ pub(crate) async fn get_account<B: Backend>(
 )]
 pub(crate) async fn freeze_account<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     PathParameter(id): PathParameter,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    change_account(&service, principal, id, &body, AccountAction::Freeze).await
+    change_account(&service, identity, id, &body, AccountAction::Freeze).await
 }
 
 /// Unfreezes an account. Only the operator can undo the operator's freeze.
@@ -132,12 +132,12 @@ pub(crate) async fn freeze_account<B: Backend>(
 )]
 pub(crate) async fn unfreeze_account<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     PathParameter(id): PathParameter,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    change_account(&service, principal, id, &body, AccountAction::Unfreeze).await
+    change_account(&service, identity, id, &body, AccountAction::Unfreeze).await
 }
 
 /// Closes an account whose `available` and `held` are zero.
@@ -148,17 +148,17 @@ pub(crate) async fn unfreeze_account<B: Backend>(
 )]
 pub(crate) async fn close_account<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     PathParameter(id): PathParameter,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    change_account(&service, principal, id, &body, AccountAction::Close).await
+    change_account(&service, identity, id, &body, AccountAction::Close).await
 }
 
 async fn change_account<B: Backend>(
     service: &Service<B>,
-    principal: Principal,
+    ClientIdentity { principal, credential, .. }: ClientIdentity,
     id: String,
     body: &[u8],
     action: AccountAction,
@@ -171,7 +171,8 @@ async fn change_account<B: Backend>(
     let change_id = request.id.unwrap_or_else(api::Uuid::new_v4);
     let is_by_operator = principal == Principal::Operator;
     let change = StatusChange { id: change_id.into(), account, action, is_by_operator };
-    service.submit_request(id, Request::ChangeAccount(change)).await.map_err(|mut error| {
+    let request = Request::ChangeAccount(change);
+    service.submit_request(credential, id, request).await.map_err(|mut error| {
         if error.0.code == ProblemCode::OutcomeUnknown {
             error.0.detail += &format!(r#", with the body {{"id": "{change_id}"}}"#);
         }

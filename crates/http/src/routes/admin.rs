@@ -61,7 +61,7 @@ pub(crate) async fn send_command<B: Backend>(
     }
     tracing::info!(%id, %operator, action = action.get_name(), "received an administration command");
     let request = AdminRequest { id: id.into(), operator, action };
-    service.submit_request(id, Request::Administer(Box::new(request))).await
+    service.submit_request(operator, id, Request::Administer(Box::new(request))).await
 }
 
 /// Reads this region's present settings, linearizably.

@@ -20,11 +20,11 @@ use zledger_iso20022::{
     StatusQuery, StatusReport, TransactionReport, XmlError, parse_message,
 };
 use zledger_types::{
-    BankId, MAX_BATCH_SIZE, Principal, ReceiptMode, Request, RequestResult, ServiceError, Status,
-    Transfer, TransferId, TransferRecord,
+    BankId, ClientIdentity, CredentialId, MAX_BATCH_SIZE, Principal, ReceiptMode, Request,
+    RequestResult, ServiceError, Status, Transfer, TransferId, TransferRecord,
 };
 
-use super::{Caller, Shared};
+use super::{Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role, get_default_sender},
@@ -57,7 +57,7 @@ struct XmlDocument(Bytes);
 )]
 pub(crate) async fn send_message<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(ClientIdentity { principal, credential, .. }): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
@@ -66,7 +66,9 @@ pub(crate) async fn send_message<B: Backend>(
     let parse = move || parse_message(&body).map_err(describe_message_error);
     let Message { header: original, body } = service.run_job(item_count, parse).await?;
     let transactions = match body {
-        Ok(Body::Payments(payments)) => Ok(settle_payments(&service, bank, payments).await?),
+        Ok(Body::Payments(payments)) => {
+            Ok(settle_payments(&service, credential, bank, payments).await?)
+        }
         Ok(Body::StatusQueries(queries)) => Ok(answer_queries(&service, bank, queries).await?),
         Err(reason) => Err(reason),
     };
@@ -84,12 +86,14 @@ fn describe_message_error(error: MessageError) -> Error {
 
 async fn settle_payments<B: Backend>(
     service: &Service<B>,
+    credential: CredentialId,
     bank: BankId,
     payments: Vec<Payment>,
 ) -> Result<Vec<TransactionReport>> {
     let item_count = payments.len();
     let (payments, transfers) = create_transfers(service, bank, payments).await?;
-    let mut records = record_transfers(&*service.backend, bank, transfers).await?.into_iter();
+    let mut records =
+        record_transfers(&*service.backend, credential, bank, transfers).await?.into_iter();
     let create_report = move |Payment { ids, instruction }| {
         let status = instruction.as_ref().map_or_else(
             |reason| PaymentStatus::Rejected(reason.clone()),
@@ -149,6 +153,7 @@ fn list_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction>
 /// conflict; the original is then returned, and its digest decides.
 async fn record_transfers(
     backend: &impl Backend,
+    credential: CredentialId,
     bank: BankId,
     transfers: Vec<Transfer>,
 ) -> Result<Vec<Recorded>> {
@@ -156,7 +161,7 @@ async fn record_transfers(
         return Ok(Vec::new());
     }
     let requests = transfers.iter().cloned().map(Request::Transfer).collect();
-    let results = backend.submit(requests, ReceiptMode::Shared).await?.results;
+    let results = backend.submit(credential, requests, ReceiptMode::Shared).await?.results;
     let conflicts =
         transfers.iter().zip(&results).filter(|(_, it)| **it == RequestResult::Conflict);
     let conflict_ids = conflicts.map(|(transfer, _)| transfer.id).collect();

@@ -28,12 +28,14 @@ use axum::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{ProblemCode, ReceiptMode};
-use zledger_types::Principal;
+use zledger_types::{ClientIdentity, Principal};
 
 use crate::{Backend, error::Error, guard::guard_request, service::Service};
 
 type Shared<B> = State<Arc<Service<B>>>;
 type Caller = Extension<Principal>;
+/// The caller of a write, which the replica refuses if the credential is revoked.
+type Writer = Extension<ClientIdentity>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -4,7 +4,7 @@ use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use zledger_api::{self as api, Batch, BatchReply, Outcome};
 
-use super::{BatchQuery, Caller, Shared};
+use super::{BatchQuery, Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role},
@@ -20,12 +20,12 @@ use crate::{
 )]
 pub(crate) async fn issue_money<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::ChangeSupply)?;
-    service.handle_write(principal, body, Validator::validate_issuance).await
+    check_role(identity.principal, Operation::ChangeSupply)?;
+    service.handle_write(identity, body, Validator::validate_issuance).await
 }
 
 /// Records up to 8,192 independent issuances.
@@ -36,12 +36,12 @@ pub(crate) async fn issue_money<B: Backend>(
 )]
 pub(crate) async fn issue_batch<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     Query(query): Query<BatchQuery>,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::ChangeSupply)?;
-    service.handle_batch(principal, body, query.receipts, Validator::validate_issuance).await
+    check_role(identity.principal, Operation::ChangeSupply)?;
+    service.handle_batch(identity, body, query.receipts, Validator::validate_issuance).await
 }
 
 /// Funds up to 8,192 accounts atomically under one id.
@@ -51,12 +51,12 @@ pub(crate) async fn issue_batch<B: Backend>(
 )]
 pub(crate) async fn issue_bulk<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::ChangeSupply)?;
-    service.handle_write(principal, body, Validator::validate_bulk_issuance).await
+    check_role(identity.principal, Operation::ChangeSupply)?;
+    service.handle_write(identity, body, Validator::validate_bulk_issuance).await
 }
 
 /// Redeems money from an account.
@@ -66,10 +66,10 @@ pub(crate) async fn issue_bulk<B: Backend>(
 )]
 pub(crate) async fn redeem_money<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::ChangeSupply)?;
-    service.handle_write(principal, body, Validator::validate_redemption).await
+    check_role(identity.principal, Operation::ChangeSupply)?;
+    service.handle_write(identity, body, Validator::validate_redemption).await
 }

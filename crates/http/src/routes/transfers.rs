@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, Uuid};
 use zledger_types::{BankId, Principal, TransferId, TransferRecord};
 
-use super::{BatchQuery, Caller, Shared};
+use super::{BatchQuery, Caller, Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, can_read_transfer, check_role},
@@ -46,12 +46,12 @@ pub(crate) struct ProofQuery {
 )]
 pub(crate) async fn send_transfer<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::SendTransfer)?;
-    service.handle_write(principal, body, Validator::validate_transfer).await
+    check_role(identity.principal, Operation::SendTransfer)?;
+    service.handle_write(identity, body, Validator::validate_transfer).await
 }
 
 /// Sends up to 8,192 independent transfers, which are applied in order.
@@ -62,12 +62,12 @@ pub(crate) async fn send_transfer<B: Backend>(
 )]
 pub(crate) async fn send_transfers<B: Backend>(
     State(service): Shared<B>,
-    Extension(principal): Caller,
+    Extension(identity): Writer,
     Query(query): Query<BatchQuery>,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::SendTransfer)?;
-    service.handle_batch(principal, body, query.receipts, Validator::validate_transfer).await
+    check_role(identity.principal, Operation::SendTransfer)?;
+    service.handle_batch(identity, body, query.receipts, Validator::validate_transfer).await
 }
 
 /// Reads the current status of up to 8,192 transfers of one sender, without receipts.

@@ -203,7 +203,7 @@ impl Model {
             BlockHeader { region: HOME, height, previous, time_ms, is_sealed: false, events };
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
-        self.history.append(block, previous, &[], 0).unwrap();
+        self.history.append(block, previous, &[], None, 0).unwrap();
         self.event_count = 0;
     }
 

@@ -60,7 +60,8 @@ pub(crate) struct History {
     index_hasher: SipHasher13,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
-    /// Stored after the block is in `files`, `index` and `cache`, and before `view`.
+    /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
+    /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
     view: Mutex<Arc<RegionView>>,
 }
@@ -97,8 +98,10 @@ impl History {
         self.view.lock().clone()
     }
 
-    pub fn publish_view(&self, view: Arc<RegionView>) {
-        *self.view.lock() = view;
+    /// Returns the height of the last executed block, and the view as of exactly that height.
+    fn get_height_and_view(&self) -> (u64, Arc<RegionView>) {
+        let view = self.view.lock();
+        (self.get_height(), view.clone())
     }
 
     /// Returns whether the executed entry at `height`, whose term is `term`, is durable here. A
@@ -107,12 +110,14 @@ impl History {
         Ok(height <= self.log.get_last_index() && self.log.get_term(height)? == term)
     }
 
-    /// Appends the next block. Blocks above `durable_height` stay cached.
+    /// Appends the next block, atomically with `new_view` if the block changes the view. Blocks
+    /// above `durable_height` stay cached.
     pub fn append(
         &self,
         block: ExecutedBlock,
         header_hash: Hash,
         checkpoints: &[Arc<Checkpoint>],
+        new_view: Option<Arc<RegionView>>,
         durable_height: u64,
     ) -> io::Result<()> {
         for checkpoint in checkpoints {
@@ -134,7 +139,11 @@ impl History {
         }
         // The evicted blocks are freed after this, outside the lock.
         drop(cache);
+        let locked_view = new_view.map(|new_view| (self.view.lock(), new_view));
         self.height.store(height, Ordering::Release);
+        if let Some((mut view, new_view)) = locked_view {
+            *view = new_view;
+        }
         Ok(())
     }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::prove_inclusion;
 use zledger_types::{
-    Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView, RequestKey,
-    Status, Transfer,
+    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
+    RequestKey, Status, Transfer,
 };
 
 use super::resolutions::Resolution;
@@ -50,8 +50,7 @@ pub(crate) struct HistoryReader<'a> {
 
 impl<'a> HistoryReader<'a> {
     pub fn new(history: &'a History) -> Self {
-        let view = history.get_view();
-        let height = history.get_height();
+        let (height, view) = history.get_height_and_view();
         Self {
             history,
             view,
@@ -76,6 +75,11 @@ impl<'a> HistoryReader<'a> {
     /// Lookups find every event up to this height, and none above it.
     pub fn height(&self) -> u64 {
         self.height
+    }
+
+    /// Returns whether a block up to [`Self::height`] revokes `credential`.
+    pub fn is_revoked(&self, credential: CredentialId) -> bool {
+        self.view.administration.credentials.revoked.contains_key(&credential)
     }
 
     /// Returns whether the sealed `height` can be proven against.

@@ -86,7 +86,8 @@ pub struct Leadership {
     pub start_height: u64,
 }
 
-/// Requests whose keys are not in the chain up to `covered_height`.
+/// Requests whose keys are not in the chain up to `covered_height`, and whose sender's credential
+/// is not revoked up to there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     pub(crate) covered_height: u64,

@@ -1,11 +1,14 @@
 //! A write: look up its keys, have the leader place the new ones, and answer from the history.
+//!
+//! No write is recorded after the revocation of its credential. The lookup finds any revocation up
+//! to its `covered_height`, and the leader refuses the submission if there is one above that.
 
 use std::io;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, BankId, Position, ReceiptMode, RegionId, Request, RequestResult, ServiceError,
-    Signer,
+    Acknowledgement, BankId, CredentialId, Position, ReceiptMode, RegionId, Request, RequestResult,
+    ServiceError, Signer,
 };
 
 use super::Service;
@@ -14,9 +17,11 @@ use crate::node::{Submission, SubmitError};
 use crate::{NodeInput, Ports};
 
 impl<P: Ports> Service<P> {
-    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order.
+    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
+    /// any revocation of `credential`.
     pub async fn submit(
         &self,
+        credential: CredentialId,
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
@@ -24,7 +29,7 @@ impl<P: Ports> Service<P> {
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.check_membership(&requests).await?;
-            let positions = self.record(bank, &requests, &mut may_be_recorded).await?;
+            let positions = self.record(credential, bank, &requests, &mut may_be_recorded).await?;
             let signer =
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
             self.start_leadership_transfer(&requests);
@@ -38,6 +43,7 @@ impl<P: Ports> Service<P> {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
             | ServiceError::Stopped(cause)
+            | ServiceError::Revoked(cause)
                 if may_be_recorded =>
             {
                 ServiceError::UnknownOutcome(cause)
@@ -49,14 +55,19 @@ impl<P: Ports> Service<P> {
     /// Returns, for each request, the executed position of the first request with its key.
     async fn record(
         &self,
+        credential: CredentialId,
         bank: BankId,
         requests: &[Request],
         may_be_recorded: &mut bool,
     ) -> Result<Vec<Position>, ServiceError> {
         let deadline_us = self.get_deadline_us();
         loop {
-            let (known, submission) =
-                self.read_blocks(bank, requests.len(), |reader| look_up(requests, reader)).await?;
+            let lookup = self.read_blocks(bank, requests.len(), |reader| {
+                (!reader.is_revoked(credential)).then(|| look_up(requests, reader)).transpose()
+            });
+            let Some((known, submission)) = lookup.await? else {
+                return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
+            };
             self.check_disk_limit(&submission.requests)?;
             self.check_channels(bank, &submission.requests)?;
             let result = if submission.requests.is_empty() {

@@ -1,6 +1,7 @@
 //! Whole replicas on disks that lose power, flip bits, lose files, fill up, fail and stall.
 
 mod region;
+mod revocation;
 mod snapshots;
 
 use std::sync::Arc;

@@ -13,9 +13,9 @@ use zledger_replica::{
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::{
-    AccountId, Amount, AuditTree, BankId, Genesis, Now, Position, ReceiptMode, RegionId,
-    ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey, Status, SupplyChange,
-    Transfer, TransferId,
+    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ReceiptMode,
+    RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey, Status,
+    SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -250,7 +250,8 @@ impl Region {
         requests: Vec<Request>,
     ) -> Result<Vec<(Status, Position)>, ServiceError> {
         let service = self.get_service(index);
-        let reply = self.run_to_completion(service.submit(requests, ReceiptMode::Shared))?;
+        let write = service.submit(CredentialId::default(), requests, ReceiptMode::Shared);
+        let reply = self.run_to_completion(write)?;
         let unpack = |result| match result {
             RequestResult::Recorded { status, position, .. } => (status, position),
             RequestResult::Conflict => panic!("a request conflicts with the recorded one"),

@@ -10,7 +10,7 @@ use std::{
 use tokio::sync::watch;
 use zledger_http::Backend;
 use zledger_types::{
-    FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
+    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
 };
 
 /// The state that a region's replicas share. Tests read and set it directly.
@@ -165,6 +165,7 @@ impl Backend for MemoryBackend {
 
     async fn submit(
         &self,
+        _: CredentialId,
         requests: Vec<Request>,
         _: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
