@@ -19,6 +19,8 @@ use crate::{Actor, Ports, SnapshotJob};
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
+/// A merge also reads its inputs and frees their space, so its writes count several times.
+const MERGE_COST_FACTOR: u64 = 3;
 /// While a snapshot is written, the merges of the id index get one of this many steps.
 const STEPS_PER_MERGE_STEP: u64 = 8;
 /// A file system may pass freed space to the device as a discard, which blocks it for longer than
@@ -63,11 +65,12 @@ impl Maintenance {
         }
     }
 
-    /// Returns the number of bytes written. Merges yield to a replay and to a snapshot.
+    /// Returns the cost in bytes. Merges yield to a replay and to a snapshot.
     fn step_id_index(&mut self) -> io::Result<u64> {
         self.step_count += 1;
         let index = &self.context.history.index;
-        if self.is_draining() && !index.has_urgent_work() {
+        let is_urgent = index.has_urgent_work();
+        if self.is_draining() && !is_urgent {
             return Ok(0);
         }
         if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
@@ -78,7 +81,8 @@ impl Maintenance {
         }
         let has_work = self.index.run_step()?;
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
-        Ok(if has_work { step_bytes } else { 0 })
+        let factor = if is_urgent { 1 } else { MERGE_COST_FACTOR };
+        Ok(if has_work { factor * step_bytes } else { 0 })
     }
 
     /// Returns the cost in bytes. The activity index yields to a replay, to a snapshot, and to the
