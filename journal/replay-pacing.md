@@ -77,3 +77,19 @@ The mean says little about the p99 that the limit is on. The pacer now learns th
 - After a long outage the replay starts as a flush, 2 s before the link reconciles. The mirrors did not count a flush as a replay, and started their scans in those 2 s.
 
 [thread-placement.md](thread-placement.md) and [direct-writes.md](direct-writes.md) have the other changes.
+
+With all of them, single runs of the reference scenario, its baseline and rejoin phases halved, gave:
+
+| Normal p99 | Multiple | Drain, s | Baseline p99, ms | Drain ratio | Ratio in the next 15 s |
+|---|---|---|---|---|---|
+| Median of 42 s | 1.25 | 16.3 | 4.6-5.1 | 2.2-2.7 | 2.0-2.1 |
+| **Lower quartile of 170 s** | **1.25** | 19.8 | 5.3-5.5 | 1.7-1.8 | 1.6-1.8 |
+| Lower quartile of 170 s | 1.5 | 21.4 | 4.0-4.1 | 2.1-2.2 | 1.9-2.0 |
+
+The median had learned the outage's latency, which background work raises. The last two rows also have exclusive halves of the cores and staggered snapshots. Merges were slowed afterwards, for the last column; that was not measured by itself.
+
+## What limits it
+
+The roofline for 19.5 million transfers of 30.5 bytes is about 5 s: 1.3 s to reconnect and for the last round trip, and then the largest of 0.8 s on each link, 2.6 s for 4.2 GB of log at 1.6 GB/s, and 3.4 s of CPU on 32 cores. The drain's real cost is 150 core-seconds in executors and 50 in other threads, at 0.55 us for each credit or release, because 21 replicas share the caches and the memory bus. In an executor, account lookups take 29%, SHA-256 16% and decoding 13%.
+
+Live traffic already takes 12 cores, mostly in wake-ups. At 860,000/s the machine has 22 busy cores, a commit takes 2.0 ms instead of 1.1, and the p99 more than doubles. So 15 s is within reach of the hardware, but not within twice a p99 of 4 ms: the calmer the baseline, the slower the pacer must drain. Untried: hashing several leaves at once, storing each hold's row number, and zero-filling the log during the outage.

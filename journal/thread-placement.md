@@ -33,9 +33,11 @@ slices gave 14.6 ms in one run and 16.4 ms in another.
 
 ## Choice
 
-Bulk threads use the upper half of the cores, and the leader's executor leaves that half while it leads.
-Exclusive halves were slightly better here, but they would halve the cores that parse batches. A core
-for each leader needs the replicas of one host to agree on it.
+Bulk threads use the upper half of the cores. The node, the log and the leader's executor use the lower
+half, and the HTTP threads all cores, because batches need them. With the bulk threads alone restricted,
+the wait for the leader's executor had a p99 of 5.0 ms in a reference drain at 860,000/s. With both halves
+it had 1.6 and 0.8 ms, at 700,000 and 650,000/s. A core for each leader needs the replicas of one host to
+agree on it.
 
 ## Limit
 
