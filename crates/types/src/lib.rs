@@ -68,3 +68,4 @@ pub use signing::*;
 pub use time::*;
 pub use view::*;
 pub use zledger_merkle::{Hash, TreeHead};
+pub mod scratch;
