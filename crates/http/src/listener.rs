@@ -83,22 +83,16 @@ async fn accept_connections<B: Backend>(
     tasks: &mut JoinSet<()>,
 ) {
     let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
-    let mut next = 0;
-    let shards = Vec::from_iter((0..std::env::var("ZX_SHARDS").map_or(0, |it| it.parse().unwrap())).map(|_: usize| tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("network").enable_all().build().unwrap())).leak();
     loop {
         let handshake = handshakes.clone().acquire_owned().await.expect("never closed");
         match listener.accept().await {
             Ok((stream, address)) => {
                 let acceptor = acceptor.clone();
-                next += 1;
-                let handle = if shards.is_empty() { tokio::runtime::Handle::current() } else { shards[next % shards.len()].handle().clone() };
-                let stream = stream.into_std().unwrap();
-                tasks.spawn_on(async move {
-                    let stream = TcpStream::from_std(stream).unwrap();
+                tasks.spawn(async move {
                     if let Err(error) = acceptor.serve_connection(stream, handshake).await {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
-                }, &handle);
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");

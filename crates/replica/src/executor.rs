@@ -163,8 +163,7 @@ impl Executor {
         {
             match input {
                 ExecutorInput::Execute { entries, queries, needs_reply } => {
-let t0 = zledger_types::scratch::now(); entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
-                    if needs_reply && queries.is_empty() { zledger_types::scratch::record(4, zledger_types::scratch::now() - t0); }
+                    entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
                     queries.into_iter().for_each(|query| query(&self.ledger));
                     if needs_reply {
                         ports.send(NodeInput::Executed);

@@ -32,7 +32,7 @@ impl Actor for LogHost {
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         if let Some(number) = self.unsynced_number.take() {
-let t0 = zledger_types::scratch::now(); self.writer.sync()?; zledger_types::scratch::record(0, zledger_types::scratch::now() - t0);
+            self.writer.sync()?;
             ports.send(NodeInput::Persisted(number));
         }
         Ok(None)
@@ -50,7 +50,7 @@ impl Actor for Preallocation {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let delay_us = if zledger_types::scratch::knob(3) == 0 && self.0.run_step()? { 5_000 } else { PREALLOCATION_INTERVAL_US };
+        let delay_us = if self.0.run_step()? { 5_000 } else { PREALLOCATION_INTERVAL_US };
         Ok(Some(ports.now().monotonic_us + delay_us))
     }
 }

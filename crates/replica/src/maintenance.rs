@@ -164,7 +164,6 @@ impl Actor for Maintenance {
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let start_us = ports.now().monotonic_us;
-if zledger_types::scratch::knob(8) > 0 && !self.context.history.index.is_backlogged() { return Ok(Some(start_us + 50_000)); }
         self.context.health.measure_available_bytes()?;
         if start_us >= self.next_file_sync_us {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;

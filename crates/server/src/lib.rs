@@ -81,7 +81,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let disk = open_disk(config)?;
     let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &signer)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(std::env::var("ZX_WORKERS").map_or(config.get_worker_threads(), |it| it.parse().unwrap()))
+        .worker_threads(config.get_worker_threads())
         .thread_name("network")
         .enable_all()
         .build()?;

@@ -68,4 +68,3 @@ pub use signing::*;
 pub use time::*;
 pub use view::*;
 pub use zledger_merkle::{Hash, TreeHead};
-pub mod scratch;

@@ -160,9 +160,8 @@ impl Batcher {
         let (small, large) = (self.small.take(small_weight), self.large.take(large_weight));
         let mut commands = self.controls.take(control_weight);
         let delivery_weight = self.take_deliveries(&mut commands);
-for q in &small { zledger_types::scratch::record(1, now.monotonic_us - q.arrived_at_us); } zledger_types::scratch::record(6, delivery_weight as u64 * 10);
         let has_slice = delivery_weight > MAX_SMALL_WEIGHT;
-        let is_split = zledger_types::scratch::knob(2) == 0 && !small.is_empty() && (has_slice || !large.is_empty());
+        let is_split = !small.is_empty() && (has_slice || !large.is_empty());
         let last = usize::from(is_split);
         let last_height = height + last as u64;
 
@@ -241,7 +240,7 @@ for q in &small { zledger_types::scratch::record(1, now.monotonic_us - q.arrived
     }
 
     fn can_propose_slice(&self) -> bool {
-        self.unexecuted.iter().filter(|block| block.has_slice).count() < MAX_UNEXECUTED_SLICE_COUNT + zledger_types::scratch::knob(5) as usize
+        self.unexecuted.iter().filter(|block| block.has_slice).count() < MAX_UNEXECUTED_SLICE_COUNT
     }
 
     fn classify(&self, block: &Block) -> Unsealed {

@@ -166,7 +166,6 @@ pub struct Node {
     next_tick_us: u64,
     next_expiry_us: u64,
     disk: DiskState,
-    proposed_at: u64,
     membership: MembershipState,
 }
 
@@ -187,7 +186,6 @@ impl Node {
             next_tick_us: 0,
             next_expiry_us: 0,
             disk: DiskState::default(),
-            proposed_at: 0,
             membership: MembershipState::default(),
         }
     }
@@ -292,7 +290,6 @@ impl Node {
         if due_time_us > now.monotonic_us {
             return Some(due_time_us);
         }
-self.proposed_at = zledger_types::scratch::now();
         let (blocks, answers) = batcher.build_round(last_index + 1, now);
         for (height, block) in (last_index + 1..).zip(blocks) {
             let payload = block.encode();
@@ -300,7 +297,6 @@ self.proposed_at = zledger_types::scratch::now();
             let index = self.consensus.propose(payload.into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
         }
-zledger_types::scratch::record(7, zledger_types::scratch::now() - self.proposed_at);
         answers.into_iter().for_each(|answer| self.send_answer(answer, ports));
         None
     }
@@ -353,7 +349,7 @@ zledger_types::scratch::record(7, zledger_types::scratch::now() - self.proposed_
 
     fn dispatch(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
         if let Some(last) = entries.last() {
-self.dispatched_height = last.index; if status.is_leader && self.proposed_at > 0 { zledger_types::scratch::record(2, zledger_types::scratch::now() - self.proposed_at); }
+            self.dispatched_height = last.index;
             let byte_count = entries.iter().map(|entry| entry.payload.len() as u64 + 64).sum();
             self.unexecuted.push_back((last.index, byte_count));
             self.unexecuted_bytes += byte_count;
@@ -364,8 +360,6 @@ self.dispatched_height = last.index; if status.is_leader && self.proposed_at > 0
         if !entries.is_empty() || !queries.is_empty() {
             let needs_reply = !entries.is_empty()
                 && (status.is_leader || self.dispatched_height < status.commit_index);
-let mut queries = queries;
-            if status.is_leader && !entries.is_empty() && !queries.is_empty() { let t0 = zledger_types::scratch::now(); queries.insert(0, Box::new(move |_| zledger_types::scratch::record(3, zledger_types::scratch::now() - t0))); }
             ports.send(ExecutorInput::Execute { entries, queries, needs_reply });
         }
     }

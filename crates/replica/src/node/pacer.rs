@@ -67,12 +67,11 @@ impl Pacer {
 
     /// Advances the clock. `has_backlog` says whether deliveries are waiting for the pacer.
     pub fn advance(&mut self, now_us: u64, has_backlog: bool) {
-if zledger_types::scratch::knob(0) > 0 { self.rate = zledger_types::scratch::knob(0) as f64 * 1e3; }
         let elapsed_seconds = (now_us - self.refilled_at_us) as f64 / 1e6;
         let refill =
             |rate: f64, capacity: f64| (self.tokens + rate * elapsed_seconds).min(capacity);
-        self.tokens = if zledger_types::scratch::knob(0) > 0 { refill(self.rate, zledger_types::scratch::knob(1) as f64) } else { refill(self.rate, self.rate * SLICE_SECONDS)
-            .max(refill(MIN_RATE, MAX_FLOOR_SLICE_WEIGHT)) };
+        self.tokens = refill(self.rate, self.rate * SLICE_SECONDS)
+            .max(refill(MIN_RATE, MAX_FLOOR_SLICE_WEIGHT));
         self.refilled_at_us = now_us;
         self.period.has_backlog |= has_backlog;
         if now_us >= self.period.start_us + PERIOD_US {
@@ -101,7 +100,7 @@ if zledger_types::scratch::knob(0) > 0 { self.rate = zledger_types::scratch::kno
     }
 
     fn adjust_rate(&mut self, latencies_us: &[u64]) {
-        let limit_us = self.normal.p99_us * (if zledger_types::scratch::knob(9) > 0 { zledger_types::scratch::knob(9) } else { SLOW_PERCENT }) / 100;
+        let limit_us = self.normal.p99_us * SLOW_PERCENT / 100;
         let slow_count = latencies_us.iter().filter(|&&us| us > limit_us).count();
         let slow_share = slow_count as f64 / latencies_us.len().max(1) as f64;
         let change = (MAX_INCREASE * (1.0 - slow_share / TARGET_SLOW_SHARE)).max(-MAX_DECREASE);

@@ -25,7 +25,7 @@ impl<P: Ports> Service<P> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
-        let mut may_be_recorded = false; let t0 = zledger_types::scratch::now();
+        let mut may_be_recorded = false;
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.check_membership(&requests).await?;
@@ -39,7 +39,6 @@ impl<P: Ports> Service<P> {
             .await
         }
         .await;
-if requests.len() == 1 { zledger_types::scratch::record(5, zledger_types::scratch::now() - t0); }
         result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
