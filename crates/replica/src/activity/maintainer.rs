@@ -14,9 +14,9 @@ use crate::history::History;
 /// The postings that one step merges, in about 1 ms.
 const MERGE_STEP_POSTING_COUNT: usize = 32 << 10;
 /// What indexing one unit of weight, and merging one posting, count as in the background budget.
-/// The first is about what the indexer reads from the disk. The budget then also limits its CPU
-/// time, to about a twentieth of a core by default.
-const WEIGHT_COST_BYTES: u64 = 32;
+/// The first is about three times what the indexer reads from the disk, because those reads fill
+/// the page cache and delay the log's syncs.
+const WEIGHT_COST_BYTES: u64 = 96;
 const POSTING_COST_BYTES: u64 = 4;
 /// Only a snapshot needs the files to be durable. Until then, a sync only bounds their buffers.
 const SYNC_BYTES: u64 = 512 << 10;
