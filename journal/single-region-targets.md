@@ -38,6 +38,8 @@ Each line is one change by itself, at 3,000/s with 200,000 accounts, for 8 s. Ea
 
 [Spare followers](spare-followers.md) found that overlapping rounds do not help when 21 replicas share a disk. So the setting is off by default, and a local cluster turns it on only with four cores for each replica. A round overlaps only a block of at most 1 KiB, so batches and replays are not split further.
 
+The commit "Add switches and probes for the replay variants" has the runtimes of one thread, and the next commit reverts it.
+
 ## What is left of the tail
 
 With 18 million accounts, p99 is about 0.3 ms higher than with 200,000. One run with overlap switched background work off and on for 8 s at a time:
