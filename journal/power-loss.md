@@ -83,3 +83,7 @@ new term still detects a divergence.
 - Only a few replicas wrote a snapshot in these runs, so most restarts replayed the whole log.
 - While a restarted replica replays, `/v1/status` shows the link counters of the replayed height. A
   script that waited for `buffered_count` to fall took that for progress. It must also check `ready`.
+
+## After direct writes
+
+The log's write path changed ([direct-writes.md](direct-writes.md)), so a smaller test was repeated on three machines, each with one region of three replicas and eight clients. All replicas of a region lost their unsynced writes at once, under load, and their markers were removed. All 7,841, 13,973 and 9,456 acknowledged transfers were then found at their heights. It had no control without `fdatasync`.
