@@ -55,7 +55,7 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
     if is_permitted {
         return Ok(());
     }
-    let detail = format!("{rule}; the credential is {}", format_principal(principal));
+    let detail = format!("{rule}; the credential is {principal}");
     Err(Error::new(ProblemCode::Forbidden, detail))
 }
 
@@ -79,15 +79,5 @@ pub(crate) fn get_default_sender(principal: Principal) -> Result<BankId> {
             let detail = "the bank is required unless the credential is a bank's";
             Err(Problem::new(ProblemCode::InvalidRequest, detail).with_field("bank").into())
         }
-    }
-}
-
-/// Returns the name of the principal's credential.
-pub(crate) fn format_principal(principal: Principal) -> String {
-    match principal {
-        Principal::Bank(bank) => format!("bank-{bank}"),
-        Principal::Treasury => "treasury".into(),
-        Principal::Operator => "operator".into(),
-        Principal::Auditor => "auditor".into(),
     }
 }

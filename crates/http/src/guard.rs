@@ -5,59 +5,27 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use axum::{
     body::{Body, HttpBody},
     extract::{MatchedPath, Request, State},
-    http::{Method, header, request::Parts},
+    http::{header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::time::{Instant, timeout};
-use zledger_api::{LEADER_HEADER, MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES, ProblemCode};
+use zledger_api::{LEADER_HEADER, ProblemCode};
 use zledger_types::{ClientIdentity, Principal};
 
 use crate::{
     Backend,
-    admission::{FairPool, Permit},
+    admission::Permit,
     credentials::CredentialCheck,
     error::{Error, Result},
+    pools::{Pools, get_max_body_bytes},
     service::Service,
 };
 
-/// The capacity for writes that hold no list of items.
-pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
-/// The capacity for the other writes, in body bytes: about 400,000 transfers.
-const BATCH_CAPACITY_BYTES: usize = 64 << 20;
-const MIN_BATCH_COST_BYTES: usize = 4 << 10;
-/// The capacity for reads of one item.
-const READ_CAPACITY_REQUESTS: usize = 8192;
-/// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
-const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
-const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
-/// The capacity for feeds and statements, each of which holds one page of at most 4 MB.
-const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
-pub(crate) struct Pools {
-    single: Arc<FairPool<Principal>>,
-    batch: Arc<FairPool<Principal>>,
-    read: Arc<FairPool<Principal>>,
-    large_read: Arc<FairPool<Principal>>,
-    activity: Arc<FairPool<Principal>>,
-}
-
-impl Pools {
-    pub fn new() -> Self {
-        Self {
-            single: FairPool::new(SINGLE_CAPACITY_REQUESTS),
-            batch: FairPool::new(BATCH_CAPACITY_BYTES),
-            read: FairPool::new(READ_CAPACITY_REQUESTS),
-            large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
-            activity: FairPool::new(ACTIVITY_CAPACITY_REQUESTS),
-        }
-    }
-}
 
 /// A handler that runs to its end even if its client cancels the request. The replica's queues
 /// still hold the work, so releasing its permit early would let a retry storm grow them.
@@ -123,28 +91,14 @@ async fn admit_request(
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
-    let last_segment = route.rsplit('/').next();
-    let is_batch = matches!(last_segment, Some("batch" | "bulk" | "lookup" | "iso20022"));
-    let is_large_read = matches!(last_segment, Some("lookup" | "proof" | "log" | "reconciliation"))
-        || route.starts_with("/v1/audit/");
-    let limit = if is_batch { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES };
+    let limit = get_max_body_bytes(route);
     let length = body.size_hint().exact().unwrap_or(limit as u64);
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
-    let (pool, cost) = if is_large_read {
-        (&pools.large_read, (length as usize).max(MIN_LARGE_READ_COST_BYTES))
-    } else if matches!(last_segment, Some("events" | "statement")) {
-        (&pools.activity, 1)
-    } else if is_batch {
-        (&pools.batch, (length as usize).max(MIN_BATCH_COST_BYTES))
-    } else if parts.method == Method::POST {
-        (&pools.single, 1)
-    } else {
-        (&pools.read, 1)
-    };
-    let permit = pool.try_acquire(identity.principal, cost).ok_or_else(|| {
+    let permit = pools.try_acquire(identity.principal, &parts.method, route, length as usize);
+    let permit = permit.ok_or_else(|| {
         Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
     })?;
     Ok((identity, permit, read_body(body, limit).await?))

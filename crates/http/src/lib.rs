@@ -3,7 +3,7 @@
 //! A request passes through these modules in order:
 //!
 //! 1. `listener` terminates TLS and identifies the client certificate.
-//! 2. `guard` bounds the body size and, through `admission`, the work in flight. `credentials`
+//! 2. `guard` bounds the body size and, through `pools`, the work in flight. `credentials`
 //!    refuses a certificate that is revoked or unrecorded.
 //! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
 //!    it to ledger types (`validate`).
@@ -20,13 +20,16 @@ mod credentials;
 mod decode;
 mod error;
 mod guard;
+mod known_banks;
+mod link_settings;
 mod listener;
-mod members;
 mod metrics;
 mod openapi;
+mod pools;
 mod render;
 mod routes;
 mod service;
+mod throttle;
 mod validate;
 
 pub use backend::{Backend, Reply};

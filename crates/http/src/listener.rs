@@ -21,7 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use zledger_types::{ClientIdentity, Genesis, Principal};
 
 use crate::{
-    Backend, admission::FairPool, credentials::CredentialCheck, guard, routes, service::Service,
+    Backend, admission::FairPool, credentials::CredentialCheck, pools, routes, service::Service,
 };
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -169,9 +169,9 @@ fn configure_http() -> Builder<TokioExecutor> {
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_TIMEOUT)
         // Above one credential's share, so that overload gets 429 and does not queue in the client.
-        .max_concurrent_streams(guard::SINGLE_CAPACITY_REQUESTS as u32)
+        .max_concurrent_streams(pools::SINGLE_CAPACITY_REQUESTS as u32)
         // A client that times out cancels all its requests at once.
-        .max_pending_accept_reset_streams(guard::SINGLE_CAPACITY_REQUESTS)
+        .max_pending_accept_reset_streams(pools::SINGLE_CAPACITY_REQUESTS)
         .initial_stream_window_size(2 << 20)
         .initial_connection_window_size(8 << 20)
         .max_frame_size(256 << 10);

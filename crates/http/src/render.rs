@@ -1,5 +1,8 @@
 //! Converts the backend's answers to reply documents.
 
+mod proof;
+mod status;
+
 use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use axum::{
@@ -9,12 +12,11 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use serde::Serialize;
-use zledger_api::{self as api, ProblemCode, StepKind};
+use zledger_api::{self as api, ProblemCode};
 use zledger_types::{
-    Account, AccountId, AccountStatus, Acknowledgement, Currency, Event, EventProof, Genesis,
-    GlobalTotals, HostStatus, LinkMode, LinkStatus, Outcome, Position, PublishedCheckpoint,
-    PublishedProof, Reason, Receipt, ReceiptMode, Reconciliation, RegionId, ReplicaStatus,
-    RequestResult, Status, Transfer, TransferProof, TransferRecord, encoding::Format,
+    Account, AccountId, AccountStatus, Acknowledgement, CertifiedHead, Currency, Genesis,
+    GlobalTotals, Position, PublishedCheckpoint, Reason, Receipt, ReceiptMode, Reconciliation,
+    RegionId, RequestResult, Status, Transfer, TransferRecord, TreeHead, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -102,24 +104,6 @@ impl Renderer {
         }
     }
 
-    pub fn render_proof(&self, published: &PublishedProof) -> Result<api::Proof> {
-        let PublishedProof { proof, root, unavailable_regions } = published;
-        let transfer = proof.steps.first().and_then(|step| step.event.get_transfer());
-        let steps = self.render_steps(proof);
-        let (transfer, steps) = transfer.zip(steps).ok_or_else(|| {
-            Error::new(ProblemCode::InternalError, "the proof's steps are not those of a transfer")
-        })?;
-        Ok(api::Proof {
-            version: api::Proof::VERSION,
-            checkpoint: proof.checkpoint.number,
-            root: root.to_string(),
-            transfer: self.render_content(transfer),
-            steps,
-            unavailable_regions: unavailable_regions.iter().map(|&id| self.get_name(id)).collect(),
-            proof: encode_base64(proof),
-        })
-    }
-
     pub fn render_checkpoint(&self, published: PublishedCheckpoint) -> Result<api::Checkpoint> {
         let totals = render_totals(&reconcile_checkpoint(&published)?);
         let PublishedCheckpoint { checkpoint, root, note } = published;
@@ -138,69 +122,11 @@ impl Renderer {
         })
     }
 
-    pub fn render_status(
-        &self,
-        status: ReplicaStatus,
-        host: HostStatus,
-        leader_url: Option<String>,
-        shows_transfers: bool,
-    ) -> api::Status {
-        let render_alarm = |alarm: &Arc<zledger_types::Alarm>| {
-            let is_evidence_withheld = alarm.contains_transfers() && !shows_transfers;
-            api::Alarm {
-                region: self.get_name(alarm.region),
-                kind: alarm.kind.as_str().into(),
-                evidence: (!is_evidence_withheld).then(|| BASE64_STANDARD.encode(alarm.encode())),
-                is_evidence_withheld,
-            }
-        };
-        let storage = status.storage;
-        let own_alarm = storage.quarantine.as_ref().map(|quarantine| api::Alarm {
-            region: self.get_name(status.region),
-            kind: quarantine.kind.as_str().into(),
-            evidence: None,
-            is_evidence_withheld: false,
-        });
-        let is_leader = status.leader == Some(status.replica);
-        let links = status.links.iter().map(|link| {
-            let is_receiving = is_leader.then(|| host.receiving_regions.contains(&link.region));
-            (self.get_name(link.region), render_link(link, is_receiving))
-        });
-        let expiries = host.certificate_expiries.iter();
-        api::Status {
-            region: self.get_name(status.region),
-            replica: status.replica,
-            role: match is_leader {
-                true => api::ReplicaRole::Leader,
-                false => api::ReplicaRole::Follower,
-            },
-            leader: status.leader,
-            leader_url,
-            term: status.term,
-            height: status.height,
-            members: status.members,
-            quorum_size: status.quorum_size,
-            head_age_ms: status.head_age_ms,
-            ready: status.waiting_for.is_none(),
-            waiting_for: status.waiting_for,
-            has_background_work: status.has_background_work,
-            checkpoint: status.checkpoint,
-            checkpoint_age_ms: status.checkpoint_age_ms,
-            readable_checkpoint: status.readable_checkpoint,
-            alarms: status.alarms.iter().map(render_alarm).chain(own_alarm).collect(),
-            storage: api::Storage {
-                available_bytes: storage.available_bytes,
-                min_available_bytes: storage.min_available_bytes,
-                is_low_on_space: storage.is_low_on_space,
-                scrub_pass_count: storage.scrub_pass_count,
-                damage_count: storage.damage_count,
-                last_damage: storage.last_damage,
-                quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
-            },
-            links: links.collect(),
-            certificate_expiries: expiries
-                .map(|&(name, ms)| (name.into(), convert_time(ms)))
-                .collect(),
+    pub fn render_head(&self, certified: &CertifiedHead) -> api::CertifiedHead {
+        api::CertifiedHead {
+            region: self.get_name(certified.head.region),
+            blocks: render_tree(certified.head.blocks),
+            head: encode_base64(certified),
         }
     }
 
@@ -214,58 +140,6 @@ impl Renderer {
             reference: transfer.reference.as_deref().map(str::to_owned),
             deadline: transfer.deadline_ms.map(convert_time),
         }
-    }
-
-    /// Lists the steps that have events, and those that the other region's head proves.
-    fn render_steps(&self, proof: &TransferProof) -> Option<Vec<api::ProofStep>> {
-        let steps = proof.steps.iter().map(|step| self.render_step(step));
-        let mut steps: Vec<_> = steps.collect::<Option<_>>()?;
-        let first = &proof.steps.first()?.event;
-        let Transfer { debit_account, credit_account, .. } = first.get_transfer()?;
-        let (source, destination) = (debit_account.region(), credit_account.region());
-        let create_step = |kind, region| api::ProofStep {
-            kind,
-            region: self.get_name(region),
-            height: None,
-            index: None,
-        };
-        match (first, &proof.outcome) {
-            (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(outcome)) => {
-                let refusal = outcome.parcel.find_refusal(sequence);
-                let kind = refusal.map_or(StepKind::Credit, |_| StepKind::Refusal);
-                steps.insert(1, create_step(kind, destination));
-            }
-            (&Event::Decision { sequence, refusal, .. }, _) => {
-                steps.insert(0, create_step(StepKind::Hold, source));
-                if sequence < proof.checkpoint.cut.get_channel(source, destination)?.resolved_count
-                {
-                    let kind = refusal.map_or(StepKind::Release, |_| StepKind::Refund);
-                    steps.push(create_step(kind, source));
-                }
-            }
-            _ => {}
-        }
-        Some(steps)
-    }
-
-    fn render_step(&self, step: &EventProof) -> Option<api::ProofStep> {
-        let kind = match step.event {
-            Event::Request { outcome: Outcome::Settled, .. } => StepKind::Settlement,
-            Event::Request { outcome: Outcome::Rejected(_), .. } => StepKind::Rejection,
-            Event::Request { outcome: Outcome::Held { .. }, .. } => StepKind::Hold,
-            Event::Decision { refusal: None, .. } => StepKind::Credit,
-            Event::Decision { refusal: Some(_), .. } => StepKind::Refusal,
-            Event::Release { .. } => StepKind::Release,
-            Event::Refund { .. } => StepKind::Refund,
-            Event::Control(_) => return None,
-        };
-        let region = self.get_name(step.header.region);
-        Some(api::ProofStep {
-            kind,
-            region,
-            height: Some(step.header.height),
-            index: Some(step.index),
-        })
     }
 
     pub fn render_position(&self, Position { height, index }: Position) -> api::Position {
@@ -310,6 +184,10 @@ pub(crate) fn reconcile_checkpoint(published: &PublishedCheckpoint) -> Result<Re
     })
 }
 
+pub(crate) fn render_tree(tree: TreeHead) -> api::TreeHead {
+    api::TreeHead { size: tree.size, root: tree.root.to_string() }
+}
+
 pub(crate) fn render_tally(currency: Currency, tally: zledger_types::Tally) -> api::Tally {
     api::Tally { count: tally.count, amount: currency.format_amount(tally.amount).into() }
 }
@@ -329,31 +207,6 @@ pub(crate) fn render_totals(
         (currency.code().into(), totals)
     };
     reconciliation.totals.iter().map(render_currency).collect()
-}
-
-fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
-    let amounts = link.buffered_amounts.iter();
-    api::Link {
-        mode: match link.state.mode {
-            LinkMode::Connected => api::LinkMode::Connected,
-            LinkMode::Autonomous => api::LinkMode::Autonomous,
-            LinkMode::Reconciling => api::LinkMode::Reconciling,
-        },
-        rtt_ms: link.rtt_ms,
-        buffered_count: link.sent_count.saturating_sub(link.resolved_count),
-        is_receiving,
-        buffered_amounts: amounts
-            .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))
-            .collect(),
-        max_buffered_count: link.max_buffered_count,
-        sent_count: link.sent_count,
-        resolved_count: link.resolved_count,
-        refunded_count: link.refunded_count,
-        received_count: link.received_count,
-        oldest_held_age_ms: link.oldest_held_age_ms,
-        autonomous_entries: link.state.autonomous_entries,
-        drain_limit: link.drain_limit.map(crate::routes::admin::render_drain_limit),
-    }
 }
 
 fn convert_status(status: Status) -> (api::OutcomeStatus, Option<api::Reason>) {

@@ -17,11 +17,11 @@ use crate::{
     activity::PageQueue,
     decode::decode_json,
     error::{Error, Result},
-    guard::Pools,
-    members::Members,
+    known_banks::KnownBanks,
     metrics::Metrics,
+    pools::Pools,
     render::{Renderer, encode_json},
-    routes::audit::Throttle,
+    throttle::Throttle,
     validate::{ValidateWrite, Validator, validate_list},
 };
 
@@ -43,7 +43,7 @@ pub(crate) struct Service<B> {
     pub export_throttle: Throttle,
     pub page_queue: PageQueue,
     genesis: Arc<Genesis>,
-    members: Arc<Members>,
+    banks: Arc<KnownBanks>,
     leader_headers: Vec<Option<HeaderValue>>,
     blocking_threads: Arc<Semaphore>,
 }
@@ -62,7 +62,7 @@ impl<B: Backend> Service<B> {
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
             page_queue: PageQueue::new(),
-            members: Arc::new(Members::new(genesis.clone())),
+            banks: Arc::new(KnownBanks::new(genesis.clone())),
             genesis,
             blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
         }
@@ -93,15 +93,15 @@ impl<B: Backend> Service<B> {
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {
-        let (genesis, members) = (self.genesis.clone(), self.members.clone());
-        Validator { genesis, members, region: self.region, principal }
+        let (genesis, banks) = (self.genesis.clone(), self.banks.clone());
+        Validator { genesis, banks, region: self.region, principal }
     }
 
     /// Reads the bank directory, linearizably.
     pub async fn read_directory(&self) -> Result<Arc<Directory>> {
         let settings = self.backend.read_settings().await?;
         let directory = settings.administration.get_directory(&self.genesis);
-        self.members.update(&directory);
+        self.banks.update(&directory);
         Ok(directory)
     }
 
@@ -115,7 +115,7 @@ impl<B: Backend> Service<B> {
         self.retry_for_new_bank(attempt).await
     }
 
-    /// Repeats a validation that refused a bank once more, with the current members.
+    /// Repeats a validation that refused a bank once more, with the current directory.
     async fn retry_for_new_bank<Output, Attempt: Future<Output = Result<Output>>>(
         &self,
         attempt: impl Fn() -> Attempt,

@@ -1,6 +1,8 @@
 //! Converts request documents to ledger types, and refuses values that no ledger state could
 //! make valid.
 
+mod admin;
+
 use std::sync::Arc;
 
 use jiff::Timestamp;
@@ -11,9 +13,9 @@ use zledger_types::{
 };
 
 use crate::{
-    access::{can_access_account, format_principal, get_default_sender},
+    access::{can_access_account, get_default_sender},
     error::{Error, Result},
-    members::Members,
+    known_banks::KnownBanks,
 };
 
 const _: () = assert!(api::MAX_BATCH_ITEMS == MAX_BATCH_SIZE);
@@ -24,7 +26,7 @@ pub(crate) type ValidateWrite<Document, Id> = fn(&Validator, Document) -> Result
 /// Validates the requests of one principal in one region.
 pub(crate) struct Validator {
     pub genesis: Arc<Genesis>,
-    pub members: Arc<Members>,
+    pub banks: Arc<KnownBanks>,
     pub region: RegionId,
     pub principal: Principal,
 }
@@ -57,7 +59,10 @@ impl Validator {
             amount: parse_amount(&document.amount, currency)?,
             currency,
             reference: document.reference.map(validate_reference).transpose()?,
-            deadline_ms: document.deadline.map(convert_deadline).transpose()?,
+            deadline_ms: document
+                .deadline
+                .map(|time| convert_timestamp("deadline", time))
+                .transpose()?,
         };
         Ok((document.id, Request::Transfer(transfer)))
     }
@@ -87,7 +92,7 @@ impl Validator {
     pub fn resolve_sender(&self, bank: Option<u16>) -> Result<BankId> {
         match bank.map(BankId) {
             None => get_default_sender(self.principal),
-            Some(bank) if self.members.contains(bank) => Ok(bank),
+            Some(bank) if self.banks.contains(bank) => Ok(bank),
             Some(bank) => Err(Error::for_invalid_field("bank", bank, AccountIdError::UnknownBank)),
         }
     }
@@ -116,13 +121,13 @@ impl Validator {
         if can_access_account(self.principal, account) {
             return Ok(account);
         }
-        let (owner, caller) = (account.bank(), format_principal(self.principal));
+        let (owner, caller) = (account.bank(), self.principal);
         let detail = format!("the account belongs to bank {owner}; the credential is {caller}");
         Err(Error::for_field(ProblemCode::Forbidden, field, text, detail))
     }
 
     fn parse_account(&self, field: &str, text: &str) -> Result<AccountId> {
-        let result = self.genesis.parse_account_id_with(text, |bank| self.members.contains(bank));
+        let result = self.genesis.parse_account_id_with(text, |bank| self.banks.contains(bank));
         result.map_err(|error| Error::for_invalid_field(field, text, error))
     }
 
@@ -177,7 +182,8 @@ fn validate_reference(text: String) -> Result<Box<str>> {
     Ok(text.into())
 }
 
-fn convert_deadline(deadline: Timestamp) -> Result<u64> {
-    let result = u64::try_from(deadline.as_millisecond());
-    result.map_err(|_| Error::for_invalid_field("deadline", deadline, "expected 1970 or later"))
+/// Returns the Unix time in milliseconds.
+fn convert_timestamp(field: &str, time: Timestamp) -> Result<u64> {
+    let result = u64::try_from(time.as_millisecond());
+    result.map_err(|_| Error::for_invalid_field(field, time, "expected 1970 or later"))
 }

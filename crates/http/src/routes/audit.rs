@@ -1,8 +1,6 @@
 //! Evidence about a region's chain. Only the pages of blocks contain payments, so every role may
 //! read the rest.
 
-use std::sync::Arc;
-
 use axum::{
     Extension,
     extract::State,
@@ -10,42 +8,20 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tokio::{sync::Semaphore, time::Instant};
 use utoipa::IntoParams;
 use zledger_api as api;
-use zledger_types::{AuditTree, CertifiedHead, Hash, TreeHead};
+use zledger_types::{AuditTree, Hash, TreeHead};
 
-use super::{Caller, Shared};
+use super::{Caller, PageQuery, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
     decode::Query,
     error::{Error, Result},
-    render::{Renderer, encode_base64, encode_json},
+    render::{encode_base64, encode_json, render_tree},
     service::Service,
+    throttle::Throttle,
 };
-
-/// Runs one job at a time, and idles as long as each job took, so that its jobs use at most half
-/// of one core however many callers there are.
-pub(crate) struct Throttle(Arc<Semaphore>);
-
-impl Throttle {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(1)))
-    }
-
-    pub async fn run_job<T>(&self, job: impl Future<Output = T>) -> T {
-        let permit = self.0.clone().acquire_owned().await.expect("never closed");
-        let start_time = Instant::now();
-        let output = job.await;
-        let idle_period = tokio::time::sleep(start_time.elapsed());
-        tokio::spawn(async move {
-            idle_period.await;
-            drop(permit);
-        });
-        output
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -82,18 +58,6 @@ pub(crate) struct ConsistencyQuery {
     new_size: u64,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(crate) struct PageQuery {
-    /// The height or number at which the page starts, from 1.
-    #[param(minimum = 1)]
-    first: u64,
-    /// The page ends here, or earlier if it is full.
-    #[param(minimum = 1)]
-    last: u64,
-}
-
 /// Reads the region's latest certified head, also while the region is cut off from the others.
 #[utoipa::path(
     get, path = "/v1/audit/head",
@@ -101,15 +65,7 @@ pub(crate) struct PageQuery {
 )]
 pub(crate) async fn get_head<B: Backend>(State(service): Shared<B>, _: Query) -> Result<Response> {
     let certified = service.backend.read_certified_head().await?;
-    Ok(encode_json(&render_head(&service.renderer, &certified)))
-}
-
-pub(super) fn render_head(renderer: &Renderer, certified: &CertifiedHead) -> api::CertifiedHead {
-    api::CertifiedHead {
-        region: renderer.get_name(certified.head.region),
-        blocks: render_tree(certified.head.blocks),
-        head: encode_base64(certified),
-    }
+    Ok(encode_json(&service.renderer.render_head(&certified)))
 }
 
 /// Signs, with `nonce`, the trees of everything that the region committed before this request.
@@ -214,16 +170,6 @@ pub(crate) async fn export_blocks<B: Backend>(
     read_page(&service, &service.export_throttle, AuditTree::Blocks, query).await
 }
 
-impl PageQuery {
-    pub fn to_range(&self) -> Result<std::ops::RangeInclusive<u64>> {
-        let Self { first, last } = *self;
-        if !(1..=last).contains(&first) {
-            return Err(Error::for_invalid_field("first", first, format!("expected 1 to {last}")));
-        }
-        Ok(first..=last)
-    }
-}
-
 async fn read_page<B: Backend>(
     service: &Service<B>,
     throttle: &Throttle,
@@ -248,10 +194,6 @@ fn parse_list(field: &str, text: &str, maximum: u64) -> Result<Vec<u64>> {
         })
     };
     text.split(',').map(parse_number).collect()
-}
-
-fn render_tree(tree: TreeHead) -> api::TreeHead {
-    api::TreeHead { size: tree.size, root: tree.root.to_string() }
 }
 
 fn render_hashes(hashes: &[Hash]) -> Vec<String> {

@@ -8,8 +8,7 @@ use axum::{
 };
 use zledger_api as api;
 
-use super::audit::{PageQuery, render_head};
-use super::{Caller, Shared};
+use super::{Caller, PageQuery, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
@@ -48,6 +47,6 @@ pub(crate) async fn list_recorded_heads<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::BackUp)?;
     let heads = service.backend.read_recorded_heads().await?;
-    let results = heads.iter().map(|certified| render_head(&service.renderer, certified)).collect();
+    let results = heads.iter().map(|certified| service.renderer.render_head(certified)).collect();
     Ok(encode_json(&api::ListReply { results }))
 }

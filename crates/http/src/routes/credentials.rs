@@ -3,16 +3,15 @@
 use std::collections::BTreeSet;
 
 use axum::{Extension, extract::State, response::Response};
-use jiff::Timestamp;
 use zledger_api as api;
-use zledger_types::{CredentialId, Credentials, IssuedCredential, MAX_HOLDER_BYTES};
+use zledger_types::Credentials;
 
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
     decode::Query,
-    error::{Error, Result},
+    error::Result,
     render::convert_time,
 };
 
@@ -31,29 +30,6 @@ pub(crate) async fn list_credentials<B: Backend>(
     let item_count =
         administration.credentials.issued.len() + administration.credentials.revoked.len();
     service.render_reply(item_count, move |_| Ok(render_list(&administration.credentials))).await
-}
-
-pub(super) fn parse_credential_id(field: &str, text: &str) -> Result<CredentialId> {
-    text.parse().map_err(|detail| Error::for_invalid_field(field, text, detail))
-}
-
-pub(super) fn validate_issuance(
-    principal: &str,
-    holder: String,
-    expires_at: Timestamp,
-) -> Result<IssuedCredential> {
-    if !(1..=MAX_HOLDER_BYTES).contains(&holder.len()) || holder.contains(char::is_control) {
-        let detail = format!("expected 1 to {MAX_HOLDER_BYTES} bytes without control characters");
-        return Err(Error::for_invalid_field("holder", holder, detail));
-    }
-    Ok(IssuedCredential {
-        principal: (principal.parse())
-            .map_err(|detail| Error::for_invalid_field("principal", principal, detail))?,
-        holder,
-        expires_at_ms: (expires_at.as_millisecond().try_into()).map_err(|_| {
-            Error::for_invalid_field("expires_at", expires_at, "expected 1970 or later")
-        })?,
-    })
 }
 
 fn render_list(Credentials { issued, revoked }: &Credentials) -> api::ListReply<api::Credential> {

@@ -16,7 +16,7 @@ use zledger_types::{AccountEntry, BankId, FeedPage, Principal, ServiceError};
 use super::{Caller, Shared};
 use crate::{
     Backend,
-    access::{Operation, check_role, format_principal},
+    access::{Operation, check_role},
     activity::{
         FeedCursors, FeedPosition, NDJSON_CONTENT_TYPE, PageSource, STREAM_PAGE_ITEMS,
         append_json_line, stream_pages, validate_limit,
@@ -69,8 +69,7 @@ pub(crate) async fn get_events<B: Backend>(
     check_role(principal, Operation::ReadActivity)?;
     let bank = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
     if matches!(principal, Principal::Bank(own) if own != bank) {
-        let caller = format_principal(principal);
-        let detail = format!("a bank may read only its own feed; the credential is {caller}");
+        let detail = format!("a bank may read only its own feed; the credential is {principal}");
         return Err(Error::for_field(ProblemCode::Forbidden, "bank", bank, detail));
     }
     let is_paged = query.format == FeedFormat::Json;

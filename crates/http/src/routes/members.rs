@@ -1,16 +1,15 @@
 //! The region's members, and the enrollment of a signing key.
 
 use axum::{Extension, extract::State, response::Response};
-use base64::prelude::{BASE64_STANDARD, Engine as _};
 use zledger_api as api;
-use zledger_types::{Enrollment, Hash, encoding::Format};
+use zledger_types::Hash;
 
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, check_role},
     decode::Query,
-    error::{Error, Result},
+    error::Result,
     render::{encode_base64, encode_json},
 };
 
@@ -58,10 +57,4 @@ pub(crate) async fn enroll_key<B: Backend>(
         key: Hash::from(enrollment.applicant.key).to_string(),
         enrollment: encode_base64(&enrollment),
     }))
-}
-
-pub(super) fn parse_enrollment(text: &str) -> Result<Box<Enrollment>> {
-    let refuse = |cause: String| Error::for_invalid_field("enrollment", text, cause);
-    let bytes = BASE64_STANDARD.decode(text).map_err(|error| refuse(error.to_string()))?;
-    Enrollment::decode_canonical(&bytes).map(Box::new).map_err(|error| refuse(error.to_string()))
 }

@@ -16,7 +16,7 @@ pub(crate) mod statements;
 pub(crate) mod supply;
 pub(crate) mod transfers;
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use axum::{
     Extension, Router,
@@ -30,7 +30,12 @@ use utoipa::IntoParams;
 use zledger_api::{ProblemCode, ReceiptMode};
 use zledger_types::{ClientIdentity, Principal};
 
-use crate::{Backend, error::Error, guard::guard_request, service::Service};
+use crate::{
+    Backend,
+    error::{Error, Result},
+    guard::guard_request,
+    service::Service,
+};
 
 type Shared<B> = State<Arc<Service<B>>>;
 type Caller = Extension<Principal>;
@@ -44,6 +49,28 @@ pub(crate) struct BatchQuery {
     /// Where the reply holds its receipts.
     #[serde(default)]
     receipts: ReceiptMode,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct PageQuery {
+    /// The height or number at which the page starts, from 1.
+    #[param(minimum = 1)]
+    first: u64,
+    /// The page ends here, or earlier if it is full.
+    #[param(minimum = 1)]
+    last: u64,
+}
+
+impl PageQuery {
+    fn to_range(&self) -> Result<RangeInclusive<u64>> {
+        let Self { first, last } = *self;
+        if !(1..=last).contains(&first) {
+            return Err(Error::for_invalid_field("first", first, format!("expected 1 to {last}")));
+        }
+        Ok(first..=last)
+    }
 }
 
 pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {

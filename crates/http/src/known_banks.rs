@@ -9,12 +9,12 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use zledger_types::{BankId, Directory, Genesis};
 
-pub(crate) struct Members {
+pub(crate) struct KnownBanks {
     genesis: Arc<Genesis>,
     added_banks: RwLock<BTreeSet<BankId>>,
 }
 
-impl Members {
+impl KnownBanks {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         Self { genesis, added_banks: RwLock::default() }
     }

@@ -1,0 +1,81 @@
+//! The limits on requests in flight: which pool a route draws on, and what a request costs there.
+
+use std::sync::Arc;
+
+use axum::http::Method;
+use zledger_api::{MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES};
+use zledger_types::Principal;
+
+use crate::admission::{FairPool, Permit};
+
+/// The capacity for writes that hold no list of items.
+pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
+/// The capacity for the other writes, in body bytes: about 400,000 transfers.
+const BATCH_CAPACITY_BYTES: usize = 64 << 20;
+const MIN_BATCH_COST_BYTES: usize = 4 << 10;
+/// The capacity for reads of one item.
+const READ_CAPACITY_REQUESTS: usize = 8192;
+/// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
+const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
+const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
+/// The capacity for feeds and statements, each of which holds one page of at most 4 MB.
+const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
+
+/// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
+pub(crate) struct Pools {
+    single: Arc<FairPool<Principal>>,
+    batch: Arc<FairPool<Principal>>,
+    read: Arc<FairPool<Principal>>,
+    large_read: Arc<FairPool<Principal>>,
+    activity: Arc<FairPool<Principal>>,
+}
+
+impl Pools {
+    pub fn new() -> Self {
+        Self {
+            single: FairPool::new(SINGLE_CAPACITY_REQUESTS),
+            batch: FairPool::new(BATCH_CAPACITY_BYTES),
+            read: FairPool::new(READ_CAPACITY_REQUESTS),
+            large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
+            activity: FairPool::new(ACTIVITY_CAPACITY_REQUESTS),
+        }
+    }
+
+    /// Returns `None` if `principal` has used its share of the route's pool.
+    pub fn try_acquire(
+        &self,
+        principal: Principal,
+        method: &Method,
+        route: &str,
+        body_bytes: usize,
+    ) -> Option<Permit<Principal>> {
+        let last_segment = get_last_segment(route);
+        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
+            || route.starts_with("/v1/audit/");
+        let (pool, cost) = if is_large_read {
+            (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
+        } else if matches!(last_segment, "events" | "statement") {
+            (&self.activity, 1)
+        } else if takes_list(route) {
+            (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES))
+        } else if method == Method::POST {
+            (&self.single, 1)
+        } else {
+            (&self.read, 1)
+        };
+        pool.try_acquire(principal, cost)
+    }
+}
+
+/// Returns the size of the largest body that `route` accepts.
+pub(crate) fn get_max_body_bytes(route: &str) -> usize {
+    if takes_list(route) { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
+}
+
+fn takes_list(route: &str) -> bool {
+    matches!(get_last_segment(route), "batch" | "bulk" | "lookup" | "iso20022")
+}
+
+fn get_last_segment(route: &str) -> &str {
+    route.rsplit_once('/').map_or(route, |(_, segment)| segment)
+}
