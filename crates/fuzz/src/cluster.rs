@@ -19,7 +19,7 @@ use zledger_replica::{
     Actor, DiskOrigin, Effect, GatewayInput, PeerMessage, Ports, Replica, ReplicaConfig, Settings,
     WanCommand, WanInput, format_directory,
 };
-use zledger_server::ServiceBackend;
+use zledger_server::{HostMonitor, ServiceBackend};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::encoding::Format;
 use zledger_types::{BankId, Genesis, Now, Principal, Region, RegionId, Signer, SigningKey};
@@ -135,7 +135,10 @@ impl Cluster {
         request.extensions_mut().insert(identity);
         let Member { router, replica, .. } = &mut self.members[index];
         let router = router.get_or_insert_with(|| {
-            let backend = Arc::new(ServiceBackend(replica.service.clone(), Default::default()));
+            let backend = Arc::new(ServiceBackend {
+                service: replica.service.clone(),
+                host: HostMonitor::default(),
+            });
             zledger_http::create_router(backend, self.genesis.clone(), Vec::new())
         });
         let call = TowerToHyperService::new(router.clone()).call(request);

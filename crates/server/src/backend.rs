@@ -16,27 +16,32 @@ use zledger_types::{
 use crate::HostMonitor;
 
 /// Serves the HTTP API from a replica.
-pub struct ServiceBackend<P>(pub Service<P>, pub HostMonitor);
+pub struct ServiceBackend<P> {
+    /// The replica.
+    pub service: Service<P>,
+    /// The source of the host's part of the status.
+    pub host: HostMonitor,
+}
 
 impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     fn get_status(&self) -> ReplicaStatus {
-        self.0.get_status()
+        self.service.get_status()
     }
 
     fn get_host_status(&self) -> HostStatus {
-        self.1.get_status()
+        self.host.get_status()
     }
 
     fn get_leader(&self) -> Option<u8> {
-        self.0.get_leader()
+        self.service.get_leader()
     }
 
     fn get_administration(&self) -> Arc<Administration> {
-        self.0.get_administration()
+        self.service.get_administration()
     }
 
     fn read_settings(&self) -> impl Reply<RegionSettings> {
-        self.0.read_settings()
+        self.service.read_settings()
     }
 
     fn submit(
@@ -45,15 +50,15 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement> {
-        self.0.submit(credential, requests, mode)
+        self.service.submit(credential, requests, mode)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {
-        self.0.read_accounts(ids)
+        self.service.read_accounts(ids)
     }
 
     fn read_remote_account(&self, id: AccountId, min_checkpoint: u64) -> impl Reply<RemoteAccount> {
-        self.0.read_remote_account(id, min_checkpoint)
+        self.service.read_remote_account(id, min_checkpoint)
     }
 
     fn read_transfers(
@@ -61,11 +66,11 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<Option<TransferRecord>>> {
-        self.0.read_transfers(bank, ids)
+        self.service.read_transfers(bank, ids)
     }
 
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt> {
-        self.0.create_receipt(bank, position)
+        self.service.create_receipt(bank, position)
     }
 
     fn prove_transfer(
@@ -74,47 +79,47 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         id: TransferId,
         checkpoint: Option<u64>,
     ) -> impl Reply<PublishedProof> {
-        self.0.prove_transfer(bank, id, checkpoint)
+        self.service.prove_transfer(bank, id, checkpoint)
     }
 
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint> {
-        self.0.read_checkpoint(number)
+        self.service.read_checkpoint(number)
     }
 
     fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport> {
-        self.0.read_bank_report(bank)
+        self.service.read_bank_report(bank)
     }
 
     fn get_membership(&self) -> Arc<Membership> {
-        self.0.get_membership()
+        self.service.get_membership()
     }
 
     fn read_membership(&self) -> impl Reply<Arc<Membership>> {
-        self.0.read_membership()
+        self.service.read_membership()
     }
 
     fn enroll_key(&self) -> Result<Enrollment, ServiceError> {
-        self.0.enroll_key()
+        self.service.enroll_key()
     }
 
     fn read_log(&self, heights: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
-        self.0.read_log(heights)
+        self.service.read_log(heights)
     }
 
     fn read_recorded_heads(&self) -> impl Reply<Cut> {
-        self.0.read_recorded_heads()
+        self.service.read_recorded_heads()
     }
 
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {
-        self.0.read_certified_head()
+        self.service.read_certified_head()
     }
 
     fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedStatement> {
-        self.0.sign_statement(nonce)
+        self.service.sign_statement(nonce)
     }
 
     fn prove_headers(&self, heights: Vec<u64>, size: u64) -> impl Reply<Vec<HeaderProof>> {
-        self.0.prove_headers(heights, size)
+        self.service.prove_headers(heights, size)
     }
 
     fn prove_prefixes(
@@ -123,22 +128,22 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         old_sizes: Vec<u64>,
         new_size: u64,
     ) -> impl Reply<Vec<PrefixProof>> {
-        self.0.prove_prefixes(tree, old_sizes, new_size)
+        self.service.prove_prefixes(tree, old_sizes, new_size)
     }
 
     fn read_page(&self, tree: AuditTree, range: RangeInclusive<u64>) -> impl Reply<Vec<u8>> {
-        self.0.read_page(tree, range)
+        self.service.read_page(tree, range)
     }
 
     fn read_feed(&self, bank: BankId, after_sequence: u64, limit: usize) -> impl Reply<FeedPage> {
-        self.0.read_feed(bank, after_sequence, limit)
+        self.service.read_feed(bank, after_sequence, limit)
     }
 
     fn open_statement(&self, query: StatementQuery) -> impl Reply<StatementCursor> {
-        self.0.open_statement(query)
+        self.service.open_statement(query)
     }
 
     fn read_statement(&self, cursor: StatementCursor, limit: usize) -> impl Reply<StatementPage> {
-        self.0.read_statement(cursor, limit)
+        self.service.read_statement(cursor, limit)
     }
 }

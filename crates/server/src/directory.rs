@@ -1,0 +1,36 @@
+//! The data directory.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use zledger_config::ServerConfig;
+use zledger_replica::DiskOrigin;
+use zledger_storage::{Disk, FileSystemDisk};
+
+use crate::load_identity;
+
+/// Prepares the empty data directory of `config`, and creates it if it is missing.
+pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Result<()> {
+    let (_, signer) = load_identity(config)?;
+    let directory = &config.data_directory;
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    zledger_replica::format_directory(&open_disk(config)?, &signer, origin, rand::random())
+        .with_context(|| format!("cannot format {directory:?}"))?;
+    restrict_directory(directory)
+}
+
+/// Keeps other users out of a directory that is known to be a replica's. It holds every payment.
+pub(crate) fn restrict_directory(directory: &Path) -> anyhow::Result<()> {
+    if fs::metadata(directory)?.permissions().mode() & 0o077 != 0 {
+        fs::set_permissions(directory, Permissions::from_mode(0o700))
+            .with_context(|| format!("other users can access {directory:?}; run chmod 700"))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn open_disk(config: &ServerConfig) -> anyhow::Result<Arc<dyn Disk>> {
+    Ok(Arc::new(FileSystemDisk::new(&config.data_directory)?))
+}
