@@ -14,11 +14,11 @@ use std::time::Instant;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
-use crate::endpoint::{DATAGRAM_BYTES, KEEP_ALIVE_INTERVAL};
+use crate::endpoint::{KEEP_ALIVE_INTERVAL, MAX_DATAGRAM_BYTES};
 use estimator::RateEstimator;
 use round::RoundRecorder;
 
-const PACKET_BYTES: u64 = DATAGRAM_BYTES as u64;
+const PACKET_BYTES: u64 = MAX_DATAGRAM_BYTES as u64;
 const MIN_WINDOW: u64 = 16 * PACKET_BYTES;
 /// The share of the configured rate that is left after IP and UDP headers.
 const PAYLOAD_SHARE: f64 = 0.98;

@@ -9,7 +9,8 @@ use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::udp::UdpSocketState;
 use quinn::{
-    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
+    TransportConfig,
 };
 use tokio::sync::{Semaphore, watch};
 
@@ -18,8 +19,13 @@ use crate::{Identify, RegionDirectory, StartError, WanConfig};
 
 /// Names the protocol and its version. Peers with another version fail the TLS handshake.
 const ALPN: &[u8] = b"zledger-wan/1";
-/// The UDP payload size. It fits a 1,500-byte MTU with room for tunnel headers.
-pub(crate) const DATAGRAM_BYTES: u16 = 1400;
+/// The largest UDP payload. A connection starts at QUIC's minimum of 1,200 bytes and probes up to
+/// this, because a tunnel such as WireGuard carries less.
+pub(crate) const MAX_DATAGRAM_BYTES: u16 = 1400;
+/// The resolution of that search, which then takes three round trips.
+const DATAGRAM_STEP_BYTES: u16 = 50;
+/// Loss can resemble a lowered MTU. The search then repeats after this delay.
+const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
 /// A session or an attempt ends after receiving nothing for this long.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every connection sends at least this often, so it notices the end of an outage promptly.
@@ -101,13 +107,16 @@ fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
     acknowledgements
         .ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into())
         .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery
+        .upper_bound(MAX_DATAGRAM_BYTES)
+        .minimum_change(DATAGRAM_STEP_BYTES)
+        .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
     let mut transport = TransportConfig::default();
     transport
         .ack_frequency_config(Some(acknowledgements))
         .congestion_controller_factory(controller_factory)
-        .initial_mtu(DATAGRAM_BYTES)
-        .min_mtu(DATAGRAM_BYTES)
-        .mtu_discovery_config(None)
+        .mtu_discovery_config(Some(mtu_discovery))
         .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("3 s is a valid idle timeout")))
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .max_concurrent_bidi_streams(1u32.into())

@@ -2,11 +2,14 @@
 
 mod common;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use common::{Leader, Network, TIMEOUT};
+use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 use zledger_testbed::relay::LinkConditions;
 use zledger_wan::{Lane, MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, RegionDirectory, Wan, WanEvent};
@@ -88,6 +91,44 @@ async fn lanes_are_ordered_and_lossless_under_loss() {
                 received[lane as usize].push(payload);
             }
             assert!(received.iter().all(|lane_messages| *lane_messages == messages));
+        }
+    }
+}
+
+/// Forwards the datagrams between `ends` whose payload has at most `max_bytes`.
+async fn run_tunnel(socket: UdpSocket, ends: [SocketAddr; 2], max_bytes: Arc<AtomicUsize>) {
+    let mut buffer = [0; 2048];
+    loop {
+        let (length, source) = socket.recv_from(&mut buffer).await.unwrap();
+        if length <= max_bytes.load(Ordering::Relaxed) {
+            let destination = ends[usize::from(source == ends[0])];
+            socket.send_to(&buffer[..length], destination).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn session_adapts_to_a_small_and_then_a_smaller_path_mtu() {
+    let network = Network::new(1, create_conditions(0.0, 0.0));
+    let mut configs = [0, 1].map(|region| network.create_config((region, 0)));
+    let ends = configs.each_ref().map(|config| config.listen);
+    let socket = UdpSocket::bind((ends[0].ip(), 0)).await.unwrap();
+    for config in &mut configs {
+        config.peers[0].replicas[0].address = socket.local_addr().unwrap();
+    }
+    // The IPv4 payload of WireGuard's default MTU, and then the IPv6 payload of the minimum MTU.
+    let payload_limits = [1420 - 28, 1280 - 48];
+    let max_bytes = Arc::new(AtomicUsize::new(payload_limits[0]));
+    tokio::spawn(run_tunnel(socket, ends, max_bytes.clone()));
+    let [mut first, mut second] = configs.map(|config| Leader::start(config, 5));
+    first.expect_connected().await;
+    second.expect_connected().await;
+    let message = Bytes::from(vec![7; 1 << 20]);
+    for payload_limit in payload_limits {
+        max_bytes.store(payload_limit, Ordering::Relaxed);
+        for lane in Lane::ALL {
+            first.send(lane, message.clone());
+            assert_eq!(receive_message(&mut second).await, (lane, message.clone()));
         }
     }
 }
