@@ -37,6 +37,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// Ends a connection whose peer vanished, instead of backing off for minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// On an idle connection, Linux checks [`SILENCE_TIMEOUT`] only when the next keep-alive probe is
+/// due, which is after 75 s by default.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An encoded message.
 type Frame = Queued<Vec<u8>>;
@@ -288,8 +291,24 @@ async fn wait_until_retired(
 fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&stream, true)?;
-    sockopt::set_tcp_keepidle(&stream, SILENCE_TIMEOUT)?;
+    sockopt::set_tcp_keepidle(&stream, KEEP_ALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(&stream, KEEP_ALIVE_INTERVAL)?;
     #[cfg(target_os = "linux")]
     sockopt::set_tcp_user_timeout(&stream, SILENCE_TIMEOUT.as_millis() as u32)?;
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connection_is_probed_repeatedly_within_the_silence_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let stream = configure_socket(stream).unwrap();
+        let second_probe_delay =
+            sockopt::tcp_keepidle(&stream).unwrap() + sockopt::tcp_keepintvl(&stream).unwrap();
+        assert!(second_probe_delay < SILENCE_TIMEOUT, "{second_probe_delay:?}");
+    }
 }
