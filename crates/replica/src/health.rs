@@ -102,6 +102,9 @@ impl Health {
             needs_snapshot: false.into(),
         };
         health.repair_identity()?;
+        // After a killed process or a failed sync, what was read may be only in the page cache, or
+        // only in the first copy. `update` would never store it again.
+        health.get_identity().store(disk)?;
         Ok(health)
     }
 

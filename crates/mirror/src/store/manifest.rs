@@ -48,8 +48,16 @@ impl ManifestSlots {
         Ok(Self([open_slot(SLOT_NAMES[0])?, open_slot(SLOT_NAMES[1])?]))
     }
 
-    /// Returns the newest valid manifest of `ledger`.
-    pub fn read_latest(&self, ledger: Hash) -> Option<Manifest> {
+    /// Returns the newest valid manifest of `ledger`, or an empty one.
+    ///
+    /// It is written again, because after a killed process or a failed sync it may be only in the
+    /// page cache, and the next commit overwrites the other file.
+    pub fn recover_latest(&self, ledger: Hash) -> io::Result<Manifest> {
+        let Some(manifest) = self.read_latest(ledger) else { return Ok(Manifest::default()) };
+        self.write(&manifest).map(|()| manifest)
+    }
+
+    fn read_latest(&self, ledger: Hash) -> Option<Manifest> {
         (self.0.iter().filter_map(|file| read_slot(file.as_ref())))
             .filter(|manifest| manifest.ledger == ledger)
             .max_by_key(|manifest| manifest.sequence)
@@ -71,4 +79,29 @@ fn read_slot(file: &dyn File) -> Option<Manifest> {
     let (length, checksum) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
     let body = rest.get(..length as usize).filter(|body| crc32fast::hash(body) == checksum)?;
     Manifest::decode(body).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::{Fault, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn recovered_manifest_survives_a_power_cut() {
+        let recover_sequence = |disk: &MemoryDisk| {
+            ManifestSlots::open(disk).unwrap().recover_latest(Hash::default()).unwrap().sequence
+        };
+        for seed in 0..20 {
+            let disk = MemoryDisk::new();
+            let slots = ManifestSlots::open(&disk).unwrap();
+            // The process is killed between the write and the sync.
+            disk.set_fault(Some(Fault::FailAfter(1)));
+            slots.write(&Manifest { sequence: 1, ..Manifest::default() }).unwrap_err();
+            disk.set_fault(None);
+            assert_eq!(recover_sequence(&disk), 1);
+            disk.crash(seed);
+            assert_eq!(recover_sequence(&disk), 1, "seed {seed}");
+        }
+    }
 }

@@ -55,7 +55,7 @@ impl Store {
     ) -> io::Result<Self> {
         let (ledger, region_count) = (config.genesis.id(), config.genesis.regions().len());
         let manifest_slots = ManifestSlots::open(disk.as_ref())?;
-        let manifest = manifest_slots.read_latest(ledger).unwrap_or_default();
+        let manifest = manifest_slots.recover_latest(ledger)?;
         let files = FileSet::open(disk.clone())?;
         let mut contents = Contents {
             layers: vec![Vec::new(); region_count],

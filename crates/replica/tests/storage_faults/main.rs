@@ -308,6 +308,26 @@ fn loss_of_both_identity_files_is_treated_as_a_rollback() {
 }
 
 #[test]
+fn identity_that_a_start_has_read_survives_a_power_cut() {
+    let names = ["identity", "identity.copy"];
+    for seed in 0..4 {
+        let mut region = Region::create(1, 0);
+        region.kill_all();
+        let updated = read_file(&region.machines[0].disk, names[0]);
+        region.format(0, DiskOrigin::Existing);
+        // A process was killed between its first write of an update and the sync.
+        let disk = region.machines[0].disk.clone();
+        disk.open(names[0]).unwrap().write_at(0, &updated).unwrap();
+        region.machines[0].ports.marker.take();
+        region.start(0);
+        region.cut_power(0, seed);
+        for name in names {
+            assert!(read_file(&disk, name) == updated, "{name} is outdated with seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn member_that_is_formatted_as_new_by_mistake_is_behind() {
     check_forgetful_replica_stays_behind(|region, _| region.format(0, DiskOrigin::Existing));
 }
