@@ -17,7 +17,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use indicatif::HumanCount;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zledger_client::{Client, api};
 use zledger_testbed::Controller;
 
@@ -56,7 +55,6 @@ pub struct RunOptions {
 /// future stops the processes that the run started, and deletes its temporary directory.
 pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Report> {
     scenario.validate()?;
-    raise_descriptor_limit();
     let (region_names, replica_count) = (scenario.regions.join(", "), scenario.replica_count);
     let stage = options.progress.start_stage(&format!(
         "Starting {replica_count} replica processes in each of {region_names}"
@@ -81,13 +79,6 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
 
     let _stage = options.progress.start_stage("Checking what the clients recorded");
     Ok(tokio::task::spawn_blocking(move || record.build_report(&context, &genesis)).await?)
-}
-
-/// Each bank has connections in every shard, which can exceed the usual soft limit of 1,024.
-fn raise_descriptor_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    // If this fails, a large run reports its connection errors.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 /// Fails with the log of the first replica that exits by itself.

@@ -16,6 +16,7 @@ mod server;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -66,6 +67,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    raise_descriptor_limit();
     match run_command(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -73,6 +75,14 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// A replica accepts about 9,500 connections, and a benchmark opens thousands. Under the usual soft
+/// limit of 1,024, they would take the descriptor that the next log segment needs.
+fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    // If this fails, an exhausted limit is reported where it occurs.
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {

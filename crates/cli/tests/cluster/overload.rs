@@ -19,7 +19,7 @@ use zledger_config::{ClusterFile, load_client_tls};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    CURRENCY, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+    BINARY, CURRENCY, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
 };
 
 /// The leader keeps its role this long without followers, and a request waits five times as long.
@@ -272,4 +272,27 @@ async fn full_outbox_share_refuses_only_new_transfers_of_its_bank_to_its_region(
     cluster.send_transfer(&refused).await;
     assert_eq!(cluster.wait_until_final(&refused).await, (Settled, None));
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn server_raises_its_soft_descriptor_limit() {
+    // The server waits for its configuration until the pipe closes.
+    let mut server = std::process::Command::new("bash")
+        .args(["-c", r#"ulimit -Sn 200 && exec "$0" server --config /dev/stdin"#, BINARY])
+        .stdin(std::process::Stdio::piped())
+        .stderr(std::process::Stdio::null())
+        .spawn()
+        .unwrap();
+    let read_process_file =
+        |name| std::fs::read_to_string(format!("/proc/{}/{name}", server.id())).unwrap();
+    wait_until("bash has started the server", async || read_process_file("comm") == "zledger\n")
+        .await;
+    wait_until("the soft limit equals the hard limit", async || {
+        let limits = read_process_file("limits");
+        let line = limits.lines().find_map(|line| line.strip_prefix("Max open files")).unwrap();
+        let mut values = line.split_whitespace();
+        values.next() == values.next()
+    })
+    .await;
+    server.wait().unwrap();
 }
