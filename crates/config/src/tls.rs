@@ -2,16 +2,20 @@
 //!
 //! The handshake proves only that the authority issued the other end's certificate. The caller
 //! must still identify that certificate, because clients and replicas share the authority.
+//!
+//! Sessions are never resumed. rustls verifies no certificate in a resumed handshake, and renews the
+//! ticket each time, so an expired certificate would be accepted indefinitely.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use rustls::RootCertStore;
+use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::TLS13;
 
 use crate::cluster_file::Credential;
@@ -23,7 +27,7 @@ pub fn load_client_tls(
     ca_certificate: &Path,
     credential: &Credential,
 ) -> Result<rustls::ClientConfig, ConfigError> {
-    rustls::ClientConfig::builder_with_provider(get_provider())
+    let mut config = rustls::ClientConfig::builder_with_provider(get_provider())
         .with_protocol_versions(&[&TLS13])
         .expect("ring supports TLS 1.3")
         .with_root_certificates(load_root_store(ca_certificate)?)
@@ -31,7 +35,9 @@ pub fn load_client_tls(
             load_certificates(&credential.certificate)?,
             load_private_key(&credential.key)?,
         )
-        .with_path(&credential.key)
+        .with_path(&credential.key)?;
+    config.resumption = Resumption::disabled();
+    Ok(config)
 }
 
 /// Builds a server configuration that presents `credential` and requires a client certificate. It
@@ -40,7 +46,7 @@ pub fn load_server_tls(
     ca_certificate: &Path,
     credential: &Credential,
 ) -> Result<rustls::ServerConfig, ConfigError> {
-    rustls::ServerConfig::builder_with_provider(get_provider())
+    let mut config = rustls::ServerConfig::builder_with_provider(get_provider())
         .with_protocol_versions(&[&TLS13])
         .expect("ring supports TLS 1.3")
         .with_client_cert_verifier(load_verifier(ca_certificate)?)
@@ -48,7 +54,10 @@ pub fn load_server_tls(
             load_certificates(&credential.certificate)?,
             load_private_key(&credential.key)?,
         )
-        .with_path(&credential.key)
+        .with_path(&credential.key)?;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(config)
 }
 
 /// Checks that the authority signed the certificate at `path`, and that it is valid now.

@@ -4,9 +4,12 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use zledger_config::*;
 use zledger_types::{BankId, Genesis, Principal, Region};
@@ -69,6 +72,15 @@ fn run_handshake(
     let client_tls = Arc::new(load_client_tls(&ca_certificate, client).unwrap());
     let server_tls =
         Arc::new(load_server_tls(&ca_certificate, &get_credential(directory, "replica")).unwrap());
+    connect(client_tls, server_tls, server_name)
+}
+
+/// Like [`run_handshake`]. The client also receives any session tickets.
+fn connect(
+    client_tls: Arc<rustls::ClientConfig>,
+    server_tls: Arc<rustls::ServerConfig>,
+    server_name: &str,
+) -> Result<CertificateDer<'static>, rustls::Error> {
     let mut client = Connection::from(ClientConnection::new(
         client_tls,
         server_name.to_owned().try_into().unwrap(),
@@ -141,6 +153,38 @@ fn handshake_refuses_another_authority_and_another_replica_name() {
         run_handshake(directory.path(), &get_credential(directory.path(), "bank"), &other_name)
             .is_err()
     );
+}
+
+/// The system's time plus an offset in seconds.
+#[derive(Debug, Default)]
+struct OffsetClock(AtomicU64);
+
+impl TimeProvider for OffsetClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let seconds = UnixTime::now().as_secs() + self.0.load(Ordering::Relaxed);
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(seconds)))
+    }
+}
+
+#[test]
+fn client_that_resumes_sessions_is_refused_once_its_certificate_expires() {
+    let directory = tempfile::tempdir().unwrap();
+    create_credentials(directory.path());
+    let [authority, replica, bank] =
+        ["ca", "replica", "bank"].map(|name| get_credential(directory.path(), name));
+    let mut client_tls = load_client_tls(&authority.certificate, &bank).unwrap();
+    client_tls.resumption = rustls::client::Resumption::default();
+    let mut server_tls = load_server_tls(&authority.certificate, &replica).unwrap();
+    let clock = Arc::new(OffsetClock::default());
+    server_tls.time_provider = clock.clone();
+    let (client_tls, server_tls) = (Arc::new(client_tls), Arc::new(server_tls));
+
+    let validity_seconds = u64::from(MAX_VALIDITY_DAYS) * 86_400;
+    clock.0.store(validity_seconds - 3600, Ordering::Relaxed);
+    connect(client_tls.clone(), server_tls.clone(), "127.0.0.1").unwrap();
+    clock.0.store(validity_seconds + 3600, Ordering::Relaxed);
+    let error = connect(client_tls, server_tls, "127.0.0.1").map(drop).unwrap_err();
+    assert!(error.to_string().contains("expired"), "{error}");
 }
 
 #[test]
