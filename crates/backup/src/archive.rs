@@ -3,14 +3,13 @@
 //! A file is named after its first height, and holds a hash and the encoded [`LogPage`]. The
 //! manifest is replaced after each file, so an interrupted backup is valid and can be resumed.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::{Deserialize, Serialize};
-use zledger_config::{Access, read_json, write_file, write_json};
+use zledger_config::{Access, create_directory, read_json, write_file, write_json};
 use zledger_consensus::Entry;
 use zledger_merkle::hash_leaf;
 use zledger_replica::LogPage;
@@ -63,7 +62,7 @@ impl Archive {
     /// Opens the backup of `region` in `directory` to extend it, or starts one if that is empty.
     pub fn open_for_append(directory: &Path, genesis: &Genesis, region: &str) -> Result<Self> {
         let context = || format!("cannot create a backup in {directory:?}");
-        DirBuilder::new().recursive(true).mode(0o700).create(directory).with_context(context)?;
+        create_directory(directory, Access::OwnerOnly).with_context(context)?;
         let (lock, path) =
             (lock_directory(directory, File::try_lock)?, directory.join(MANIFEST_FILE));
         if fs::read_dir(directory).with_context(context)?.next().is_none() {

@@ -1,13 +1,13 @@
 //! Writes a replica's data directory from a backup. The replica rebuilds its derived files itself.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
+use zledger_config::{Access, create_directory};
 use zledger_replica::{RestoreScope, restore_directory};
 use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Signer};
@@ -77,15 +77,36 @@ pub fn restore_backup(
 }
 
 fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>> {
-    let creation = DirBuilder::new().recursive(true).mode(0o700).create(directory);
-    creation.with_context(|| format!("cannot create {directory:?}"))?;
+    create_directory(directory, Access::OwnerOnly).context("cannot create the data directory")?;
     Ok(Arc::new(FileSystemDisk::new(directory).context("the replica must be stopped")?))
 }
 
+/// Renames `directory` and creates an empty one, whose creation also makes the rename durable.
+///
+/// A symbolic link stays, since renaming it would move the replica to the link's file system.
 fn move_aside(directory: &Path) -> Result<PathBuf> {
+    let directory = &fs::canonicalize(directory)?;
     let suffix = Timestamp::now().strftime("before-%Y%m%dT%H%M%S%.3fZ").to_string();
     let path = directory.with_added_extension(suffix);
     fs::rename(directory, &path)
         .with_context(|| format!("cannot rename {directory:?} to {path:?}"))?;
+    create_directory(directory, Access::OwnerOnly)?;
     Ok(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn move_aside_renames_the_target_of_a_symbolic_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["data", "volume"].map(|name| directory.path().join(name));
+        open_disk(&target).unwrap().create("identity").unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        let previous_directory = move_aside(&link).unwrap();
+        assert!(previous_directory.join("identity").exists());
+        open_disk(&link).unwrap().create("restored").unwrap();
+        assert_eq!(open_disk(&target).unwrap().list().unwrap(), ["restored"]);
+    }
 }

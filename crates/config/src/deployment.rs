@@ -11,7 +11,7 @@ use zledger_types::LinkSettings;
 
 use crate::cluster_file::{ClusterFile, RegionEntry, ReplicaEntry};
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, read_file, write_file};
+use crate::files::{Access, create_directory, read_file, write_file};
 use crate::layout::{
     CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, format_replica_name, get_replica_directory,
     get_request_path,
@@ -219,7 +219,7 @@ fn format_api_url(api_address: SocketAddr) -> String {
 
 /// Refuses a directory with any content, which may be the only copy of another ledger's keys.
 fn create_empty_directory(directory: &Path) -> Result<(), ConfigError> {
-    fs::create_dir_all(directory).with_path(directory)?;
+    create_directory(directory, Access::Public)?;
     match fs::read_dir(directory).with_path(directory)?.next() {
         Some(_) => Err("the output directory is not empty").with_path(directory),
         None => Ok(()),

@@ -1,8 +1,8 @@
 //! Bounded reads and atomic, durable writes of small files.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -28,8 +28,8 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
         Access::OwnerOnly => 0o600,
     };
     let directory = get_parent_directory(path)?;
+    create_directory(&directory, Access::Public)?;
     let replace_file = || -> io::Result<()> {
-        fs::create_dir_all(&directory)?;
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(&directory)?;
@@ -39,6 +39,23 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
         File::open(&directory)?.sync_all()
     };
     replace_file().with_path(path)
+}
+
+/// Creates the directory at `path` and its missing parents, durably. A sync of a file or of its
+/// directory does not cover that directory's own entry in its parent.
+pub fn create_directory(path: &Path, access: Access) -> Result<(), ConfigError> {
+    let mode = match access {
+        Access::Public => 0o777,
+        Access::OwnerOnly => 0o700,
+    };
+    let create_durably = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+        let mut parents = path.ancestors().skip(1).take(missing_count);
+        parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create_durably().with_path(path)
 }
 
 /// Writes `value` to `path` as indented JSON, like [`write_file`] with [`Access::Public`].

@@ -18,9 +18,11 @@ pub fn save_signing_key(path: &Path, key: &SigningKey) -> Result<(), ConfigError
 }
 
 /// Writes several seeds, one after the other. A replica has two during a rotation.
+///
+/// If `path` is a symbolic link, its target is replaced, so that no retired key remains there.
 pub fn save_signing_keys(path: &Path, keys: &[SigningKey]) -> Result<(), ConfigError> {
     let seeds: Vec<_> = keys.iter().flat_map(SigningKey::to_bytes).collect();
-    write_file(path, &seeds, Access::OwnerOnly)
+    write_file(path.canonicalize().as_deref().unwrap_or(path), &seeds, Access::OwnerOnly)
 }
 
 /// Reads the oldest key of a file that [`save_signing_keys`] wrote.

@@ -244,6 +244,32 @@ fn only_the_owner_can_read_private_keys() {
 }
 
 #[test]
+fn saving_keys_through_a_symbolic_link_erases_the_retired_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link, target] = ["signing.key", "target.key"].map(|name| directory.path().join(name));
+    save_signing_key(&target, &generate_signing_key()).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let key = generate_signing_key();
+    save_signing_key(&link, &key).unwrap();
+    assert_eq!(load_signing_keys(&target).unwrap(), [key]);
+    assert!(link.is_symlink());
+}
+
+#[test]
+fn create_directory_applies_the_access_to_missing_parents() {
+    let directory = tempfile::tempdir().unwrap();
+    let (parent, child) = (directory.path().join("a"), directory.path().join("a/b"));
+    for _ in 0..2 {
+        create_directory(&child, Access::OwnerOnly).unwrap();
+    }
+    for path in [&parent, &child] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o700, "{path:?}");
+    }
+    fs::write(child.join("file"), "").unwrap();
+    create_directory(&child.join("file"), Access::Public).unwrap_err();
+}
+
+#[test]
 fn server_config_resolves_paths_and_survives_a_round_trip() {
     let directory = tempfile::tempdir().unwrap();
     let path = write_server_config(directory.path(), SERVER_TOML);
