@@ -68,8 +68,7 @@ struct ConnectionOptions {
 impl ConnectionOptions {
     /// Uses the trust root that the cluster file names unless `genesis` is given.
     fn open_cluster(&self, path: &Path, genesis: Option<Genesis>) -> Result<Cluster> {
-        let path = if path.is_dir() { &path.join(ClusterFile::FILE_NAME) } else { path };
-        let file = ClusterFile::load(path)?;
+        let file = ClusterFile::load(&ClusterFile::resolve_path(path))?;
         let first_credential = file.credentials.keys().next().map(String::as_str);
         let default_credential =
             first_credential.filter(|_| !file.credentials.contains_key("auditor"));
@@ -80,6 +79,26 @@ impl ConnectionOptions {
             ..ClientConfig::from_cluster_file(&file, credential)?
         };
         Cluster::new(&config, genesis.map_or_else(|| load_trust_root(&file.trust_root), Ok)?)
+    }
+}
+
+/// The cluster that an online command reads, and what it verifies signatures with.
+#[derive(Args)]
+struct ClusterOptions {
+    /// The cluster file, or the directory that contains cluster.json
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The ledger's trust-root.json [default: the one that the cluster file names]
+    #[arg(long, value_name = "FILE")]
+    trust_root: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+impl ClusterOptions {
+    fn open_cluster(&self) -> Result<Cluster> {
+        let genesis = self.trust_root.as_deref().map(load_trust_root).transpose()?;
+        self.connection.open_cluster(&self.cluster, genesis)
     }
 }
 

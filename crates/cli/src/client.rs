@@ -66,21 +66,16 @@ impl Session {
 }
 
 impl Options {
-    fn get_cluster_path(&self) -> PathBuf {
-        match self.cluster.is_dir() {
-            true => self.cluster.join(ClusterFile::FILE_NAME),
-            false => self.cluster.clone(),
-        }
-    }
-
     fn load_cluster_file(&self) -> Result<ClusterFile> {
-        ClusterFile::load(&self.get_cluster_path())
+        ClusterFile::load(&ClusterFile::resolve_path(&self.cluster))
             .context("cannot load the cluster file; pass it with --cluster")
     }
 
     /// Returns `--state-directory`, by default `client-state` next to the cluster file.
     fn get_state_directory(&self, argument: Option<PathBuf>) -> PathBuf {
-        argument.unwrap_or_else(|| self.get_cluster_path().with_file_name("client-state"))
+        argument.unwrap_or_else(|| {
+            ClusterFile::resolve_path(&self.cluster).with_file_name("client-state")
+        })
     }
 
     /// Uses `default_credential` unless `--credential` is given.
@@ -119,6 +114,7 @@ impl Options {
     }
 }
 
-fn run_to_completion<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+/// Runs `command` on a runtime with one thread.
+pub fn run_to_completion<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

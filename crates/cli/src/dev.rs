@@ -11,6 +11,8 @@ use clap::{Args, Subcommand};
 use zledger_testbed::relay::LinkConditions;
 use zledger_testbed::{Controller, Isolation, ReplicaAction, ReplicaName};
 
+use crate::client::run_to_completion;
+
 /// The arguments of `zledger dev`.
 #[derive(Args)]
 pub struct Arguments {
@@ -72,24 +74,30 @@ impl DirectoryArgument {
 }
 
 #[derive(Args)]
-struct CutArguments {
-    #[command(flatten)]
-    directory: DirectoryArgument,
+struct LinkArguments {
     /// One region of the link; without regions, all links
     #[arg(value_name = "A", requires = "second_region")]
     first_region: Option<String>,
     /// The other region
     #[arg(value_name = "B")]
     second_region: Option<String>,
-    /// Affect only the datagrams from A to B
-    #[arg(long, requires = "second_region")]
-    one_way: bool,
 }
 
-impl CutArguments {
+impl LinkArguments {
     fn get_regions(&self) -> Option<[&str; 2]> {
         Some([self.first_region.as_deref()?, self.second_region.as_deref()?])
     }
+}
+
+#[derive(Args)]
+struct CutArguments {
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    #[command(flatten)]
+    link: LinkArguments,
+    /// Affect only the datagrams from A to B
+    #[arg(long, requires = "second_region")]
+    one_way: bool,
 }
 
 #[derive(Args)]
@@ -97,12 +105,8 @@ impl CutArguments {
 struct SetLinkArguments {
     #[command(flatten)]
     directory: DirectoryArgument,
-    /// One region of the link; without regions, all links
-    #[arg(value_name = "A", requires = "second_region")]
-    first_region: Option<String>,
-    /// The other region
-    #[arg(value_name = "B")]
-    second_region: Option<String>,
+    #[command(flatten)]
+    link: LinkArguments,
     #[command(flatten)]
     changes: LinkChanges,
 }
@@ -161,21 +165,18 @@ impl ReplicaArguments {
 
 /// Runs a `dev` subcommand.
 pub fn run(arguments: Arguments) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(run_command(arguments.command))
+    run_to_completion(run_command(arguments.command))
 }
 
 async fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Up(arguments) => up::run(arguments).await,
         Command::Status(arguments) => status::run(arguments).await,
-        Command::Cut(link) => {
-            link.directory.get_controller().cut(link.get_regions(), link.one_way).await
+        Command::Cut(CutArguments { directory, link, one_way }) => {
+            directory.get_controller().cut(link.get_regions(), one_way).await
         }
-        Command::Heal(link) => {
-            link.directory.get_controller().heal(link.get_regions(), link.one_way).await
+        Command::Heal(CutArguments { directory, link, one_way }) => {
+            directory.get_controller().heal(link.get_regions(), one_way).await
         }
         Command::Tamper(arguments) => tamper::run(arguments).await,
         Command::RestoreRegion(arguments) => tamper::restore_region(arguments).await,
@@ -200,7 +201,7 @@ async fn run_command(command: Command) -> Result<()> {
 
 async fn set_link(arguments: SetLinkArguments) -> Result<()> {
     let controller = arguments.directory.get_controller();
-    let links = match arguments.first_region.zip(arguments.second_region) {
+    let links = match arguments.link.first_region.zip(arguments.link.second_region) {
         Some(link) => vec![link],
         None => controller
             .get_status()

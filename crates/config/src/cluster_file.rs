@@ -53,6 +53,11 @@ impl ClusterFile {
     /// The name of the file in a local cluster's directory.
     pub const FILE_NAME: &str = "cluster.json";
 
+    /// Returns the path of the cluster file that `path` names: itself, or the one in that directory.
+    pub fn resolve_path(path: &Path) -> PathBuf {
+        if path.is_dir() { path.join(Self::FILE_NAME) } else { path.to_owned() }
+    }
+
     /// Reads the file at `path` and makes every path in it absolute.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut file: Self = read_json(path)?;

@@ -7,36 +7,25 @@ use anyhow::Result;
 use clap::Args;
 use zledger_audit::{Finding, export_history};
 
-use super::{
-    ConnectionOptions, create_progress_bar, create_runtime, report_failure, save_evidence,
-};
+use super::{ClusterOptions, create_progress_bar, create_runtime, report_failure, save_evidence};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The cluster file, or the directory that contains cluster.json
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
     /// The export's directory. An export that is already there is resumed and extended
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// The ledger's trust-root.json [default: the one that the cluster file names]
-    #[arg(long, value_name = "FILE")]
-    trust_root: Option<PathBuf>,
     /// Read the blocks from this replica of each region [default: any follower]
     #[arg(long, value_name = "INDEX")]
     replica: Option<usize>,
-    #[command(flatten)]
-    connection: ConnectionOptions,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let cluster = arguments.connection.open_cluster(
-        &arguments.cluster,
-        arguments.trust_root.as_deref().map(zledger_config::load_trust_root).transpose()?,
-    )?;
+    let cluster = arguments.cluster.open_cluster()?;
     let bar = create_progress_bar("Exporting {wide_bar} {human_pos}/{human_len} blocks");
     let report_progress = |block_count, total_count| {
         bar.set_length(total_count);

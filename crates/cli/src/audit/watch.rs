@@ -8,19 +8,15 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use zledger_audit::{Finding, WatchReport, WatchState, watch_once};
 
-use super::{ConnectionOptions, create_runtime, get_evidence_path, save_evidence};
+use super::{ClusterOptions, create_runtime, get_evidence_path, save_evidence};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The cluster file, or the directory that contains cluster.json
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
     /// The file of what this watcher has pinned. It is created if it does not exist
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
-    /// The ledger's trust-root.json [default: the one that the cluster file names]
-    #[arg(long, value_name = "FILE")]
-    trust_root: Option<PathBuf>,
     /// Another watcher's state file, which the chains must extend too. May be repeated
     #[arg(long, value_name = "FILE")]
     compare: Vec<PathBuf>,
@@ -33,18 +29,13 @@ pub struct Arguments {
     /// The time between two rounds
     #[arg(long, default_value_t = 1000, value_name = "MILLISECONDS")]
     interval_ms: u64,
-    #[command(flatten)]
-    connection: ConnectionOptions,
     /// Print one JSON line for each round
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let cluster = arguments.connection.open_cluster(
-        &arguments.cluster,
-        arguments.trust_root.as_deref().map(zledger_config::load_trust_root).transpose()?,
-    )?;
+    let cluster = arguments.cluster.open_cluster()?;
     let (genesis, runtime) = (cluster.genesis(), create_runtime()?);
     let mut state = match arguments.state.try_exists()? {
         true => WatchState::load(&arguments.state, genesis)?,
