@@ -5,7 +5,7 @@ use std::process::{Command, Output, Stdio};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use crate::support::{BINARY, TestCluster, wait_until};
+use crate::support::{BINARY, TestCluster, assert_failure, wait_until};
 
 const HEADER: &str = "debit_account,credit_account,amount,currency,reference\n";
 
@@ -30,12 +30,6 @@ fn list_members(output: &Output, name: &str) -> Value {
     let report: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     report["results"].as_array().unwrap().iter().map(|row| row[name].clone()).collect()
-}
-
-#[track_caller]
-fn assert_failure(output: &Output, expected: &str) {
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && stderr.contains(expected), "{output:?}");
 }
 
 async fn start_funded_cluster() -> TestCluster {

@@ -20,18 +20,11 @@ use crate::support::{TIMEOUT, TestCluster};
 /// How long a refusal is observed. An accepted session starts within a few round trips.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
 
-fn load_config(cluster: &TestCluster, region: &str, index: u8) -> ServerConfig {
-    let directory =
-        layout::get_replica_directory(cluster.controller.get_directory(), region, index);
-    ServerConfig::load(&layout::ReplicaFiles::new(&directory).config).unwrap()
-}
-
 /// Returns `config` with the certificate of a bank, of the operator, and of a replica of `va`.
 fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [ServerConfig; 3] {
     let root = cluster.controller.get_directory();
     let [bank, operator] = ["bank-1", "operator"].map(|it| layout::get_client_credential(root, it));
-    let replica =
-        layout::ReplicaFiles::new(&layout::get_replica_directory(root, "va", 0)).credential;
+    let replica = cluster.get_replica_files(&ReplicaName::new("va", 0)).credential;
     [bank, operator, replica].map(|Credential { certificate, key }| ServerConfig {
         certificate,
         key,
@@ -77,7 +70,7 @@ async fn is_session_opened(config: &ServerConfig, period: Duration) -> bool {
 async fn replica_port_refuses_clients_and_other_regions() {
     let cluster = TestCluster::start(&["sg", "va"], 2).await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 1)]).await;
-    let config = load_config(&cluster, "sg", 1);
+    let config = cluster.load_config(&ReplicaName::new("sg", 1));
     for substitute in substitute_certificates(&cluster, &config) {
         assert!(!is_connection_kept(&substitute, TIMEOUT).await, "{:?}", substitute.certificate);
     }
@@ -88,7 +81,7 @@ async fn replica_port_refuses_clients_and_other_regions() {
 async fn region_port_refuses_clients_and_a_region_that_names_another() {
     let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
-    let config = load_config(&cluster, "fra", 0);
+    let config = cluster.load_config(&ReplicaName::new("fra", 0));
     let substitutes = substitute_certificates(&cluster, &config);
     let attempts = substitutes.iter().map(|it| is_session_opened(it, OBSERVATION_PERIOD));
     assert_eq!(futures_util::future::join_all(attempts).await, [false; 3]);

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
-use zledger_config::{ServerConfig, get_replica_server_name, layout};
+use zledger_config::get_replica_server_name;
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
@@ -130,17 +130,11 @@ fn list_field(report: &Value, field: &str) -> Vec<Value> {
     report["members"].as_array().unwrap().iter().map(|member| member[field].clone()).collect()
 }
 
-fn load_config(cluster: &TestCluster, replica: &ReplicaName) -> ServerConfig {
-    let root = cluster.controller.get_directory();
-    let directory = layout::get_replica_directory(root, &replica.region, replica.index);
-    ServerConfig::load(&layout::ReplicaFiles::new(&directory).config).unwrap()
-}
-
 /// Returns whether the replica port of `target` keeps a connection with `dialler`'s certificate.
 async fn is_accepted(cluster: &TestCluster, dialler: &ReplicaName, target: &ReplicaName) -> bool {
-    let mut tls = load_config(cluster, dialler).load_client_tls().unwrap();
+    let mut tls = cluster.load_config(dialler).load_client_tls().unwrap();
     tls.alpn_protocols = vec![b"zledger-peer/2".to_vec()];
-    let socket = tokio::net::TcpStream::connect(load_config(cluster, target).peer_address);
+    let socket = tokio::net::TcpStream::connect(cluster.load_config(target).peer_address);
     let name = get_replica_server_name(&target.region, target.index).try_into().unwrap();
     let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
     let mut stream = connector.connect(name, socket.await.unwrap()).await.unwrap();
@@ -194,7 +188,7 @@ async fn every_replica_of_a_region_is_replaced() {
 async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
     let cluster = start_cluster(&["sg", "fra", "va"], 3, |_| {}).await;
     let before = cluster.run_json("admin members sg").await;
-    let key_file = load_config(&cluster, &ReplicaName::new("sg", 0)).signing_key;
+    let key_file = cluster.load_config(&ReplicaName::new("sg", 0)).signing_key;
     let old_key = std::fs::read(&key_file).unwrap();
     run_under_load(&cluster, async || {
         cluster.controller.cut(Some(["sg", "va"]), false).await.unwrap();

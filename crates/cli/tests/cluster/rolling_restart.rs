@@ -5,20 +5,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use zledger_client::api::{OutcomeStatus, TransferRequest};
-use zledger_config::layout;
-use zledger_testbed::{Isolation, ReplicaAction, ReplicaName};
+use zledger_testbed::{Isolation, ReplicaAction};
 
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 /// The Rust client's default.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-fn read_log(cluster: &TestCluster, replica: &ReplicaName) -> String {
-    let root = cluster.controller.get_directory();
-    let directory = layout::get_replica_directory(root, &replica.region, replica.index);
-    std::fs::read_to_string(directory.join("server.log")).unwrap()
-}
 
 /// Sends transfers from `region` until `is_done`, every sixth to another region. Returns them, and
 /// the longest call.
@@ -87,7 +80,7 @@ async fn restart_of_all_21_replicas_under_load_fails_no_request_and_loses_nothin
         assert_eq!(cluster.get_balances(&payee).await, (expected as u64, 0));
         let replicas = cluster.topology.list_region_replicas(region);
         assert!(
-            replicas.iter().any(|it| read_log(&cluster, it).contains("handed over the leadership"))
+            replicas.iter().any(|it| cluster.read_log(it).contains("handed over the leadership"))
         );
     }
     cluster.check_invariants().await;
@@ -113,5 +106,5 @@ async fn stopping_replica_answers_a_request_that_is_in_flight() {
     };
     let error = tokio::join!(biased; client.send_transfer(&request), stop).0.unwrap_err();
     assert!(error.to_string().contains("HTTP 503"), "{error}");
-    assert!(read_log(&cluster, &follower).contains("finished all requests"));
+    assert!(cluster.read_log(&follower).contains("finished all requests"));
 }

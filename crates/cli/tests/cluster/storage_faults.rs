@@ -2,40 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::path::PathBuf;
 use std::process::{Command, Output};
 
 use zledger_client::api::OutcomeStatus::Settled;
 use zledger_client::api::{Status, TransferRequest, TreeName};
-use zledger_config::ServerConfig;
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, wait_for_value,
+    wait_until,
 };
 
 /// Enough for the bits that `corrupt_disk` flips on different replicas to be sectors apart.
 const TRANSFER_COUNT: u64 = 1000;
 
-fn get_config_path(cluster: &TestCluster, replica: &ReplicaName) -> PathBuf {
-    let directory = format!("replicas/{}-{}", replica.region, replica.index);
-    cluster.controller.get_directory().join(directory).join("server.toml")
-}
-
-fn load_config(cluster: &TestCluster, replica: &ReplicaName) -> ServerConfig {
-    ServerConfig::load(&get_config_path(cluster, replica)).unwrap()
-}
-
 fn run_server_command(cluster: &TestCluster, replica: &ReplicaName, arguments: &[&str]) -> Output {
     let mut command = Command::new(BINARY);
-    command.args(["server", "--config"]).arg(get_config_path(cluster, replica));
+    command.args(["server", "--config"]).arg(cluster.get_replica_files(replica).config);
     command.args(arguments).output().unwrap()
-}
-
-#[track_caller]
-fn assert_refused(output: &Output, expected_text: &str) {
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && message.contains(expected_text), "{message}");
 }
 
 async fn wait_for_status(
@@ -116,8 +100,7 @@ async fn flipped_truncated_wiped_and_interrupted_replicas_repair_themselves() {
     let transfers = send_transfers(&cluster).await;
 
     // A snapshot is unfinished for at least the time in which the id index is flushed.
-    let unfinished_snapshot =
-        load_config(&cluster, &replicas[3]).data_directory.join("snapshot.tmp");
+    let unfinished_snapshot = cluster.load_config(&replicas[3]).data_directory.join("snapshot.tmp");
     wait_until("replica 3 is paused during a snapshot", async || {
         cluster.open_account("sg:2:1", 0).await;
         cluster.controller.pause(&replicas[3]).await.unwrap();
@@ -130,12 +113,12 @@ async fn flipped_truncated_wiped_and_interrupted_replicas_repair_themselves() {
     .await;
     cluster.kill_replicas(&replicas[..4]).await;
     cluster.controller.corrupt_disk(&replicas[0]).await.unwrap();
-    let segment = load_config(&cluster, &replicas[1]).data_directory.join("log-0000000000");
+    let segment = cluster.load_config(&replicas[1]).data_directory.join("log-0000000000");
     File::options().write(true).open(segment).unwrap().set_len(10_000).unwrap();
 
-    let directory = load_config(&cluster, &replicas[2]).data_directory;
+    let directory = cluster.load_config(&replicas[2]).data_directory;
     fs::remove_dir_all(&directory).unwrap();
-    assert_refused(&run_server_command(&cluster, &replicas[2], &[]), "--format replacement");
+    assert_failure(&run_server_command(&cluster, &replicas[2], &[]), "--format replacement");
     assert!(
         run_server_command(&cluster, &replicas[2], &["--format", "replacement"]).status.success()
     );
@@ -188,12 +171,12 @@ async fn attested_majority_resumes_after_a_reboot() {
     cluster.open_account("sg:1:1", 10).await;
     let attest =
         |replica| run_server_command(&cluster, replica, &["--attest-disk", "never restored"]);
-    assert_refused(&attest(&replicas[0]), "already proven");
+    assert_failure(&attest(&replicas[0]), "already proven");
     cluster.kill_replicas(&replicas).await;
-    assert_refused(&attest(&replicas[0]), "it must be running");
+    assert_failure(&attest(&replicas[0]), "it must be running");
 
     for replica in &replicas[..2] {
-        fs::remove_dir_all(load_config(&cluster, replica).runtime_directory).unwrap();
+        fs::remove_dir_all(cluster.load_config(replica).runtime_directory).unwrap();
         cluster.controller.restart(replica).await.unwrap();
     }
     let is_stuck =

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use cluster::TestCluster;
-pub use command::run_command;
+pub use command::{assert_failure, run_command};
 pub use dev_up::DevUp;
 pub use ledger::{CURRENCY, Ledger, assert_outcome, build_transfer};
 pub use load::Phases;

@@ -9,7 +9,6 @@ use zledger_client::Method;
 use zledger_client::api::{
     Checkpoint, LinkMode, Outcome, OutcomeStatus, Status, TransferRequest, Uuid,
 };
-use zledger_config::layout::{ReplicaFiles, get_replica_directory};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
@@ -375,8 +374,7 @@ async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
     for alteration in ["edit", "reorder"] {
         let fixture = start_snapshotted_region().await;
         for replica in fixture.cluster.topology.list_region_replicas("sg") {
-            let root = fixture.cluster.controller.get_directory();
-            let path = ReplicaFiles::new(&get_replica_directory(root, "sg", replica.index)).config;
+            let path = fixture.cluster.get_replica_files(&replica).config;
             let config = fs::read_to_string(&path).unwrap();
             fs::write(path, format!("scrub_bytes_per_second = 0\n{config}")).unwrap();
         }

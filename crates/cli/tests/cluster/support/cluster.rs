@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
 use zledger_client::Client;
+use zledger_config::ServerConfig;
+use zledger_config::layout::{self, ReplicaFiles};
 use zledger_testbed::{Cluster, ClusterOptions, Controller, ReplicaName, Topology};
 
 use super::{BINARY, Ledger, TIMEOUT, print_logs_on_panic, reserve_processes};
@@ -95,6 +97,22 @@ impl TestCluster {
 
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    pub fn get_replica_files(&self, replica: &ReplicaName) -> ReplicaFiles {
+        ReplicaFiles::new(&self.get_replica_directory(replica))
+    }
+
+    pub fn load_config(&self, replica: &ReplicaName) -> ServerConfig {
+        ServerConfig::load(&self.get_replica_files(replica).config).unwrap()
+    }
+
+    pub fn read_log(&self, replica: &ReplicaName) -> String {
+        std::fs::read_to_string(self.get_replica_directory(replica).join("server.log")).unwrap()
+    }
+
+    fn get_replica_directory(&self, replica: &ReplicaName) -> PathBuf {
+        layout::get_replica_directory(self.get_directory(), &replica.region, replica.index)
     }
 
     /// Returns a client command of `zledger` for this cluster.

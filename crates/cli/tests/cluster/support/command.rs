@@ -38,3 +38,10 @@ impl TestCluster {
         text
     }
 }
+
+/// Asserts that a command failed with `expected` in its standard error.
+#[track_caller]
+pub fn assert_failure(output: &Output, expected: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains(expected), "{output:?}");
+}

@@ -9,7 +9,7 @@ use tokio::sync::Barrier;
 use zledger_bench::scenario::{Action, Step};
 use zledger_bench::{ClusterLocation, Progress, Report, RunOptions, Scenario};
 use zledger_client::api::{Status, Transfer, TransferRequest};
-use zledger_config::{ClusterFile, ServerConfig, layout};
+use zledger_config::ClusterFile;
 use zledger_testbed::relay::LinkConditions;
 use zledger_testbed::{ClusterOptions, LinkOptions, ProcessState, ReplicaName};
 
@@ -165,9 +165,7 @@ impl TestCluster {
 
     /// Empties the runtime directory of a killed replica, as a reboot does.
     pub fn remove_marker(&self, replica: &ReplicaName) {
-        let root = self.controller.get_directory();
-        let directory = layout::get_replica_directory(root, &replica.region, replica.index);
-        let config = ServerConfig::load(&layout::ReplicaFiles::new(&directory).config).unwrap();
+        let config = self.load_config(replica);
         let entries: Vec<_> = std::fs::read_dir(config.runtime_directory).unwrap().collect();
         assert!(!entries.is_empty(), "replica {replica} has no marker");
         entries.into_iter().for_each(|entry| std::fs::remove_file(entry.unwrap().path()).unwrap());
