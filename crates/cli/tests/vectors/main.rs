@@ -8,6 +8,7 @@ mod evidence;
 mod faults;
 mod ledger;
 mod members;
+mod proofs;
 mod values;
 
 use std::fs;
@@ -103,7 +104,7 @@ fn notes_are_pinned() {
 
 #[test]
 fn transfer_proofs_are_pinned() {
-    assert_vectors("transfer-proofs.json", evidence::list_proofs, evidence::check_proof);
+    assert_vectors("transfer-proofs.json", proofs::list_proofs, proofs::check_proof);
 }
 
 #[test]
