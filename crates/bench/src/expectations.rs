@@ -1,8 +1,8 @@
 //! Compares measurements with the limits of a scenario.
 
 use crate::metrics::Phase;
-use crate::report::{PhaseReport, Report};
-use crate::scenario::Scenario;
+use crate::report::{PhaseReport, RegionReport, Report};
+use crate::scenario::{Scenario, StepExpectations};
 
 const GIB: f64 = (1u64 << 30) as f64;
 
@@ -33,36 +33,58 @@ pub fn check_step_expectations(
             }
             continue;
         }
-        for (key, limit, actual) in [
-            ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
-            ("max_p99_ms", expect.max_p99_ms, report.local_p99_ms),
-            (
-                "max_cross_region_p99_ms",
-                expect.max_cross_region_p99_ms,
-                report.cross_region_final_p99_ms,
-            ),
-            ("max_proof_p99_ms", expect.max_proof_p99_ms, report.proof_p99_ms),
-            ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
-            ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
-        ] {
-            failures.extend(check_maximum(&subject, key, limit, actual));
-        }
-        if expect.max_proof_p99_ms.is_some() && report.proof_count == 0 {
-            failures.push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
-        }
-        // Without an oscillation, the limits on autonomous entries apply to every link.
-        let is_counted = |other| {
-            phase.oscillating_links.is_empty() || phase.oscillating_links.contains(&(source, other))
-        };
-        let allowed = expect.min_autonomous_entries.unwrap_or(0)
-            ..=expect.max_autonomous_entries.unwrap_or(u64::MAX);
-        for (other, other_name) in scenario.regions.iter().enumerate() {
-            if let Some(entries) = report.autonomous_entries_by_link.get(other_name)
-                && is_counted(other)
-                && !allowed.contains(entries)
-            {
-                failures.push(format!("{subject}: the link to {other_name} has {entries} autonomous entries, expected {allowed:?}"));
-            }
+        check_region_limits(&subject, expect, report, failures);
+        check_autonomous_entries(&subject, scenario, phase, source, report, failures);
+    }
+}
+
+fn check_region_limits(
+    subject: &str,
+    expect: &StepExpectations,
+    report: &RegionReport,
+    failures: &mut Vec<String>,
+) {
+    for (key, limit, actual) in [
+        ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
+        ("max_p99_ms", expect.max_p99_ms, report.local_p99_ms),
+        (
+            "max_cross_region_p99_ms",
+            expect.max_cross_region_p99_ms,
+            report.cross_region_final_p99_ms,
+        ),
+        ("max_proof_p99_ms", expect.max_proof_p99_ms, report.proof_p99_ms),
+        ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
+        ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
+    ] {
+        failures.extend(check_maximum(subject, key, limit, actual));
+    }
+    if expect.max_proof_p99_ms.is_some() && report.proof_count == 0 {
+        failures.push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
+    }
+}
+
+fn check_autonomous_entries(
+    subject: &str,
+    scenario: &Scenario,
+    phase: &Phase,
+    source: usize,
+    report: &RegionReport,
+    failures: &mut Vec<String>,
+) {
+    let expect = &scenario.steps[phase.step_index].expect;
+    // Without an oscillation, the limits on autonomous entries apply to every link.
+    let is_counted = |other| {
+        phase.oscillating_links.is_empty() || phase.oscillating_links.contains(&(source, other))
+    };
+    let allowed = expect.min_autonomous_entries.unwrap_or(0)
+        ..=expect.max_autonomous_entries.unwrap_or(u64::MAX);
+    for (other, other_name) in scenario.regions.iter().enumerate() {
+        if let Some(entries) = report.autonomous_entries_by_link.get(other_name)
+            && is_counted(other)
+            && !allowed.contains(entries)
+        {
+            let actual = format!("the link to {other_name} has {entries} autonomous entries");
+            failures.push(format!("{subject}: {actual}, expected {allowed:?}"));
         }
     }
 }
@@ -117,7 +139,6 @@ mod tests {
     use super::*;
     use crate::accounts::tests::build_scenario;
     use crate::monitor::Sample;
-    use crate::report::RegionReport;
 
     fn list_failures(expect: &str) -> Vec<String> {
         let (scenario, _) = build_scenario(&format!(

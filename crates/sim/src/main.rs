@@ -45,6 +45,20 @@ struct Arguments {
     verbose: bool,
 }
 
+impl Arguments {
+    fn to_options(&self) -> Options {
+        Options {
+            size: self.size,
+            outage_hours: self.outage_hours,
+            has_exact_timers: self.exact_timers,
+            max_event_count: self.max_events,
+            changes_members: self.change_members,
+            planted_bug: self.plant,
+            is_verbose: self.verbose,
+        }
+    }
+}
+
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
     let parse = |part: &str| part.parse::<u64>().map_err(|error| format!("{part:?}: {error}"));
     let seeds = match text.split_once("..") {
@@ -64,34 +78,20 @@ fn parse_size(text: &str) -> Result<(u8, u8), String> {
     size.ok_or(format!("expected a size from 1x1 to {MAX_REGION_COUNT}x{MAX_REPLICA_COUNT}"))
 }
 
-fn main() -> ExitCode {
-    let Arguments {
-        seeds,
-        threads,
-        size,
-        outage_hours,
-        exact_timers,
-        max_events,
-        change_members,
-        plant,
-        verbose,
-    } = Arguments::parse();
-    let options = Options {
-        size,
-        outage_hours,
-        has_exact_timers: exact_timers,
-        max_event_count: max_events,
-        changes_members: change_members,
-        planted_bug: plant,
-        is_verbose: verbose,
-    };
-    // A release build aborts on a panic, so only the hook can name the seed.
+/// A release build aborts on a panic, so only the hook can name the seed.
+fn install_panic_hook() {
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         eprintln!("{} panicked:", describe_current_step().unwrap_or_default());
         default_hook(panic);
     }));
+}
 
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let options = arguments.to_options();
+    let Arguments { seeds, threads, verbose, .. } = arguments;
+    install_panic_hook();
     let thread_count =
         threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);

@@ -281,19 +281,22 @@ impl World {
         }
         match wake_us {
             Err(error) => return self.handle_failure(address, Some(thread), &error),
-            Ok(wake_us) if is_partial || wake_us.is_some_and(|wake_us| wake_us <= now_us) => {
-                self.wake_thread(address, thread);
-            }
-            Ok(Some(wake_us)) if self.scenario.has_exact_timers => {
-                self.schedule_step(address, thread, wake_us)
-            }
-            Ok(Some(wake_us)) => {
-                let time_us = self.scenario.add_timer_slack(&mut self.random, wake_us);
-                self.schedule_step(address, thread, time_us);
-            }
+            Ok(_) if is_partial => self.wake_thread(address, thread),
+            Ok(Some(wake_us)) => self.set_timer(address, thread, wake_us),
             Ok(None) => {}
         }
         Ok(())
+    }
+
+    fn set_timer(&mut self, address: Address, thread: Thread, wake_us: u64) {
+        if wake_us <= self.now_us {
+            self.wake_thread(address, thread);
+        } else if self.scenario.has_exact_timers {
+            self.schedule_step(address, thread, wake_us);
+        } else {
+            let time_us = self.scenario.add_timer_slack(&mut self.random, wake_us);
+            self.schedule_step(address, thread, time_us);
+        }
     }
 
     /// Shows an effect to the checker and the coverage.
