@@ -17,7 +17,7 @@ pub enum Message {
     Region(RegionMessage),
     /// From a replica that holds no mirror to its leader, periodically.
     Standby,
-    Roster(Roster),
+    Assignment(Assignment),
 }
 
 impl Format for Message {
@@ -52,14 +52,14 @@ pub struct HolderStatus {
 
 /// From a leader to its replicas. A replica that neither list names keeps its role.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Assignment {
     pub term: u64,
     /// Increases within a term.
     pub sequence: u64,
     /// The responsive replicas that hold mirrors, or are to begin.
     pub holders: Vec<u8>,
     /// The replicas that are to delete theirs.
-    pub dismissed: Vec<u8>,
+    pub removed: Vec<u8>,
 }
 
 /// A holder's progress on one origin.
@@ -142,8 +142,11 @@ impl Outbox {
         self.0.push(MirrorOutput::SendToReplica(leader, Message::Standby.encode().into()));
     }
 
-    pub fn send_roster(&mut self, replica: u8, roster: Roster) {
-        self.0.push(MirrorOutput::SendToReplica(replica, Message::Roster(roster).encode().into()));
+    pub fn send_assignment(&mut self, replica: u8, assignment: Assignment) {
+        self.0.push(MirrorOutput::SendToReplica(
+            replica,
+            Message::Assignment(assignment).encode().into(),
+        ));
     }
 
     pub fn send_to_region(&mut self, region: RegionId, lane: Lane, message: RegionMessage) {

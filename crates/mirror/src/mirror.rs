@@ -13,7 +13,7 @@ use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, MAX_CONTROL_LANE_BYTES};
-use crate::message::{Message, Outbox, RegionMessage, Roster};
+use crate::message::{Assignment, Message, Outbox, RegionMessage};
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
@@ -84,8 +84,8 @@ pub struct Mirror {
     holder: Option<Holder>,
     /// Set while this replica is a holder whose store is not open.
     open_store_at_ms: Option<u64>,
-    /// The term and sequence of the last roster.
-    roster_id: (u64, u64),
+    /// The term and sequence of the last assignment.
+    assignment_id: (u64, u64),
     next_standby_ms: u64,
     outbox: Outbox,
 }
@@ -119,7 +119,7 @@ impl Mirror {
             leader: None,
             holder: None,
             open_store_at_ms: is_holder.then_some(0),
-            roster_id: (0, 0),
+            assignment_id: (0, 0),
             next_standby_ms: 0,
             outbox: Outbox::default(),
         };
@@ -183,10 +183,10 @@ impl Mirror {
                     leader.handle_standby(context.now_ms, from)
                 });
             }
-            Ok(Message::Roster(roster)) if self.leader_replica == Some(from) => {
-                self.handle_roster(roster);
+            Ok(Message::Assignment(assignment)) if self.leader_replica == Some(from) => {
+                self.handle_assignment(assignment);
             }
-            Ok(Message::Roster(_)) => {}
+            Ok(Message::Assignment(_)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -241,16 +241,19 @@ impl Mirror {
         action(leader, &mut context);
     }
 
-    fn handle_roster(&mut self, Roster { term, sequence, mut holders, dismissed }: Roster) {
-        if (term, sequence) <= self.roster_id {
+    fn handle_assignment(
+        &mut self,
+        Assignment { term, sequence, mut holders, removed }: Assignment,
+    ) {
+        if (term, sequence) <= self.assignment_id {
             return;
         }
-        self.roster_id = (term, sequence);
+        self.assignment_id = (term, sequence);
         let is_holder = self.holder.is_some() || self.open_store_at_ms.is_some();
         if !is_holder && holders.contains(&self.config.replica) {
             tracing::info!("this replica replaces a mirror holder");
             self.open_store_at_ms = Some(0);
-        } else if is_holder && dismissed.contains(&self.config.replica) {
+        } else if is_holder && removed.contains(&self.config.replica) {
             tracing::info!("other replicas hold the mirrors; removing this replica's");
             (self.holder, self.open_store_at_ms) = (None, None);
             if let Err(error) = Store::remove_files(&*self.disk, &self.reader) {
@@ -259,7 +262,7 @@ impl Mirror {
         }
         // A new leader has not yet heard from every holder.
         let mut previous = self.reader.list_holders();
-        previous.retain(|holder| !holders.contains(holder) && !dismissed.contains(holder));
+        previous.retain(|holder| !holders.contains(holder) && !removed.contains(holder));
         holders.extend(previous);
         holders.truncate(self.config.holder_count.into());
         self.reader.publish_holders(holders);

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use zledger_types::{Control, RegionId, RegionView};
 
 use super::Context;
+use super::assignment::{HolderAssigner, REPORT_TIMEOUT_MS};
 use super::feed::Feed;
-use super::roster::{REPORT_TIMEOUT_MS, RosterKeeper};
 use crate::message::{HolderMessage, HolderStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
@@ -37,7 +37,7 @@ pub struct Coordinator {
     scan_ids: SessionId,
     /// For each region, its height in the last target and the first target with that height.
     head_ages: BTreeMap<usize, (u64, u64)>,
-    pub roster: RosterKeeper,
+    pub assigner: HolderAssigner,
     pub feeds: BTreeMap<RegionId, Feed>,
 }
 
@@ -50,14 +50,14 @@ impl Coordinator {
             proposed_number: 0,
             scan_ids: SessionId { term, sequence: 0 },
             head_ages: BTreeMap::new(),
-            roster: RosterKeeper::new(config.holder_count, term),
+            assigner: HolderAssigner::new(config.holder_count, term),
             feeds: config.iter_origins().map(|origin| (origin, Feed::new(origin))).collect(),
         }
     }
 
     /// `status` must have one origin per region.
     pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: HolderStatus) {
-        self.roster.handle_report(now_ms, holder, Some(&status));
+        self.assigner.handle_report(now_ms, holder, Some(&status));
         for (origin, feed) in &mut self.feeds {
             feed.handle_status(now_ms, holder, status.origins[origin.index()]);
         }
@@ -68,9 +68,9 @@ impl Coordinator {
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        self.roster.poll(now_ms, view.readable_checkpoint, context.outbox);
+        self.assigner.poll(now_ms, view.readable_checkpoint, context.outbox);
         self.holders.retain(|&holder, progress| {
-            self.roster.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
+            self.assigner.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
         });
         self.propose_if_durable(context, view);
         self.update_target(now_ms, view);

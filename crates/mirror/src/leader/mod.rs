@@ -1,8 +1,8 @@
 //! What the leader does for one term: it serves other regions, and coordinates its own holders.
 
+mod assignment;
 mod coordinator;
 mod feed;
-mod roster;
 mod scan_receiver;
 mod scan_sender;
 mod send_cursor;
@@ -60,7 +60,7 @@ impl Leader {
     }
 
     pub fn handle_standby(&mut self, now_ms: u64, replica: u8) {
-        self.coordinator.roster.handle_report(now_ms, replica, None);
+        self.coordinator.assigner.handle_report(now_ms, replica, None);
     }
 
     pub fn handle_scan(&mut self, scan: AccountScan) {

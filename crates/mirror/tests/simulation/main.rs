@@ -162,7 +162,7 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
 }
 
 #[test]
-fn holders_that_stay_down_are_replaced_and_the_surplus_is_dismissed() {
+fn holders_that_stay_down_are_replaced_and_the_surplus_is_removed() {
     for (down_count, delay_ms) in [(1, 120_000), (2, 10_000), (3, 10_000)] {
         let mut cluster = start_loaded_cluster(&[2000; 3]);
         (0..down_count).for_each(|holder| cluster.crash_replica(0, holder));
