@@ -14,17 +14,6 @@ pub enum LinkMode {
     Reconciling,
 }
 
-impl LinkMode {
-    /// The name that the API publishes.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Connected => "connected",
-            Self::Autonomous => "autonomous",
-            Self::Reconciling => "reconciling",
-        }
-    }
-}
-
 /// The replicated state of one end of a link, which survives a leader change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkState {
