@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Genesis, RegionId};
+use zledger_types::{Alarm, AlarmError, AlarmKind, Genesis, RegionId};
 
 use crate::readable::get_region_name;
 use crate::{Evidence, EvidenceDocument, Verdict};
@@ -22,7 +22,7 @@ pub enum FindingKind {
     InvalidCheckpoint,
     /// A replica's reply has an invalid signature or proof.
     InvalidReply,
-    /// A replica reports that its own storage or execution contradicts the certified chain.
+    /// A replica or a region reports a fault that nobody else can check.
     Alarm,
     /// Exported blocks do not have the hashes that the region signed.
     HashMismatch,
@@ -65,6 +65,27 @@ impl Finding {
     /// Returns `None` if `evidence` proves no fault.
     pub(crate) fn from_evidence(genesis: &Genesis, evidence: &Evidence) -> Option<Self> {
         EvidenceDocument::new(evidence, genesis).ok().map(Self::from)
+    }
+
+    /// Returns a finding if `alarm` proves nothing, and yet an honest `reporter` can have raised
+    /// it: about wrong channel totals, a gap between ranges, or its own lost member set.
+    pub(crate) fn from_unproven_alarm(
+        genesis: &Genesis,
+        reporter: RegionId,
+        alarm: &Alarm,
+    ) -> Option<Self> {
+        let Err(AlarmError::Unproven(kind)) = alarm.verify(genesis) else { return None };
+        let detail = match (kind, alarm.evidence.len(), alarm.region == reporter) {
+            (AlarmKind::Rollback, 0, true) => "it reports that it lost a member set".to_owned(),
+            (AlarmKind::InvalidHead, 1, false) => format!(
+                "{} reports that the head at height {} contradicts the parcels that it received; \
+                 either region may be at fault",
+                get_region_name(genesis, reporter),
+                alarm.evidence[0].head.height()
+            ),
+            _ => return None,
+        };
+        Some(Self::new(genesis, alarm.region, FindingKind::Alarm, detail))
     }
 }
 

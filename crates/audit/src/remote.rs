@@ -119,9 +119,13 @@ impl Remote {
                 let detail = format!("{} reports {:?}", self.describe_replica(), alarm.kind);
                 return Finding::new(&self.genesis, self.region, FindingKind::Alarm, detail);
             }
-            let document = EvidenceDocument::from_alarm(&alarm, &self.genesis);
-            document
-                .map_or_else(|cause| self.describe_invalid_reply("an alarm", cause), Finding::from)
+            let cause = match EvidenceDocument::from_alarm(&alarm, &self.genesis) {
+                Ok(document) => return document.into(),
+                Err(cause) => cause,
+            };
+            (alarm.evidence.and_then(|base64| decode_evidence(&base64).ok()))
+                .and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
+                .unwrap_or_else(|| self.describe_invalid_reply("an alarm", cause))
         };
         let status = self.client.get_status(self.get_region_name()).await;
         let alarms: Vec<_> = status

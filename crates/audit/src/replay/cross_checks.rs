@@ -47,7 +47,8 @@ impl CrossChecks<'_> {
     pub fn check_records(&self, recorder: RegionId) -> Result<(), Failure> {
         let replay = &self.regions[recorder.index()];
         if let Some(alarm) = replay.state.machine.alarms.first() {
-            let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()));
+            let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
+                .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
             let cause = "it recorded an alarm that proves nothing";
             return Err(finding.map_or_else(
                 || self.accuse(recorder, FindingKind::RuleViolation, cause),

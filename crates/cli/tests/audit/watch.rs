@@ -220,3 +220,19 @@ fn alarm_convicts_the_accused_only_with_valid_evidence() {
     expect_findings(&servers, &["sg"], "fork", "cannot be on one chain");
     servers.verify_evidence("alarm").expect_findings(&["sg"], "fork", "");
 }
+
+/// An honest region raises these, so they are no invalid replies.
+#[test]
+fn alarm_that_only_its_finder_can_check_does_not_convict_the_finder() {
+    let servers = start_and_pin(6);
+    let evidence = vec![execute_rounds(6)[0].head.clone().unwrap()];
+    let alarm = Alarm { region: SG, kind: AlarmKind::InvalidHead, evidence, proof: None };
+    servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm)];
+    expect_findings(&servers, &["sg"], "alarm", "either region may be at fault");
+
+    let alarm = Alarm { region: FRA, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm.clone())];
+    expect_findings(&servers, &["fra"], "alarm", "lost a member set");
+    servers.lock_replica(FRA, 1).alarms = vec![Arc::new(Alarm { region: SG, ..alarm })];
+    expect_findings(&servers, &["fra"], "invalid_reply", "an alarm from replica 1");
+}
