@@ -92,3 +92,31 @@ it cannot prove to a third region who lied. The gateway therefore adds up each p
 proposes it. Outcomes carry no amounts, so it reads this region's hold parcels again for them. A head
 is recorded only if its dependencies supply its amounts, as well as its counts. Cumulative totals in
 every parcel would make the evidence portable, at a cost on the execution path; that was not built.
+
+## Retired and forked keys
+
+A region that is rolled back to before a rotation signs with retired keys. Above the rotation's height,
+the others dropped those heads as uncertified, and only stopped hearing from it.
+
+| Evidence | Verdict |
+|---|---|
+| A head with a majority of an earlier set, but not of its own | Unsound. After a growth from 3 to 5 voters, removing one signature from an honest head gives that |
+| The same, with at least one retired key | Unsound. One leaked key and an honest head's other signatures give that, and a leak is why keys are rotated |
+| **Such a head that also contradicts a known one** | Chosen. It takes a majority's signatures on false content, with which that set could already sign a low head with a late time |
+
+Two cases have no such pair: the peers have the set but no head of the lost blocks, or the replicas have
+erased the old keys and sign nothing. There the region accuses itself, once its committed chain has
+passed the set's height without it. A lower chain proves nothing, since a deposed leader has one too.
+That alarm ends its sessions, so it waits 10 s for the peers to find portable evidence first.
+
+After a fork of the keys, each honest region's cuts had a head that the other could not verify, and
+checkpoints stopped. Admitting that head unverified would put it into an honest region's checkpoint,
+which the auditor would then blame on that region. An entry with such a head of a stopped region now
+counts as a divergence, and entries above a base omit stopped regions.
+
+## A double vote without evidence
+
+This stall remains. Votes and acknowledgements are not signed, so to each honest region the case looks
+the same as a peer that lies about its log. Accepting a base without an alarm would let that peer split
+two connected honest regions, which is impossible now. It needs signed global messages, or a way for one
+region to rejoin the others' log alone. Neither was built.

@@ -76,12 +76,10 @@ replacement 0.9 s with about 20 s of history. It used the dev profile on a machi
 of 60 on 32 cores, so its latencies say nothing. The reads that `bench` pins to the removed replica
 were refused. A learner's catch-up on a large history was not measured.
 
+A rollback to before a rotation, and a fork of the keys, are in [fork-detection.md](fork-detection.md#retired-and-forked-keys).
+
 ## Limits
 
 - The exhaustive rejoin model has no configuration changes. The argument above and the tests cover them.
-- A region that is rolled back to before a rotation signs with retired keys. Above the rotation's
-  height, other regions drop those heads without an alarm, and so only stop hearing from it.
-- After a fork of the keys, the honest regions' checkpoints stall: each cut has a head that the
-  other cannot verify.
 - The simulator never cuts a removed replica off, so only the cluster and transport tests cover the
   refusal of its certificate.

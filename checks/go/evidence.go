@@ -92,7 +92,7 @@ func (root *trustRoot) verifyAlarm(a *alarm) error {
 		if a.Heads[index].Head.Region != a.Region {
 			return errors.New("the alarm has a head of another region")
 		}
-		if err := root.verifyCertifiedHead(&a.Heads[index]); err != nil {
+		if err := root.verifyAlarmHead(&a.Heads[index]); err != nil {
 			return err
 		}
 	}

@@ -120,6 +120,16 @@ func (root *trustRoot) verifyCertifiedHead(certified *certifiedHead) error {
 	return root.verifyMajority(sets[0], certified.Head, certified.Signatures)
 }
 
+// verifyAlarmHead also accepts a majority of a set before the one at the head's height.
+func (root *trustRoot) verifyAlarmHead(certified *certifiedHead) error {
+	for _, set := range root.sets[certified.Head.Region] {
+		if set.Height < certified.Head.Blocks.Size && root.verifyMajority(set, certified.Head, certified.Signatures) == nil {
+			return nil
+		}
+	}
+	return root.verifyCertifiedHead(certified)
+}
+
 func (root *trustRoot) verifySuccessor(endorsed endorsedMemberSet) error {
 	set, known := endorsed.Set, root.sets[endorsed.Set.Region]
 	if set.Number == 0 || int(set.Number) > len(known) {

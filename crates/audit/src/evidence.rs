@@ -121,7 +121,8 @@ impl Evidence {
             Self::ContradictedReceipt { receipt, statement, .. } => {
                 vec![Witness::Receipt(receipt), Witness::Statement(statement)]
             }
-            Self::Alarm(alarm) => alarm.evidence.into_iter().map(Witness::Head).collect(),
+            // `Alarm::verify` checks its heads, whose keys may be retired.
+            Self::Alarm(_) => Vec::new(),
         }
     }
 

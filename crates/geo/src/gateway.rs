@@ -200,6 +200,7 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
         let now = self.advance_clock(now);
         self.members.poll_cursors(now, &mut self.outputs);
+        self.members.poll_lost_set(now, &self.view, &mut self.heads);
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
             peer.poll_commands(now, view, cut, store, heads, outputs)?;

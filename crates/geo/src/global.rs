@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use zledger_consensus::{Config, Consensus, HardState, Message, Recovered, WriteBatch};
+use zledger_consensus::{Config, Consensus, Entry, HardState, Message, Recovered, WriteBatch};
 use zledger_types::encoding::Format;
 use zledger_types::{
     CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, GlobalState, Lane, Now, RegionId,
@@ -49,6 +49,16 @@ const MAX_ENTRIES_PER_POLL: usize = 8;
 const MAX_FILL_COUNT: u64 = 16;
 /// A base is at most this far above the checkpoints of every known head.
 const MAX_BASE_DISTANCE: u64 = 1024;
+
+/// The reason why a message's entries cannot be stored.
+#[derive(PartialEq, Eq)]
+enum Refusal {
+    /// No honest leader sends them.
+    Invalid,
+    /// A stopped region signed one of their heads with the keys of another fork of its members.
+    /// The sender cannot retract them, so both logs must resume at a base.
+    UnverifiableFork,
+}
 
 pub(crate) struct GlobalMember<S: GatewayStore> {
     region: RegionId,
@@ -171,23 +181,23 @@ impl<S: GatewayStore> GlobalMember<S> {
             && let Some((from, summary, message)) = self.inbox.pop_front()
         {
             entry_count += message.get_entries().len();
-            let is_valid = message.get_entries().iter().all(|entry| {
-                decode_entry(entry).is_some_and(|entry| {
-                    entry.proposal.is_none_or(|proposal| self.admit_cut(&proposal.cut, heads))
-                })
-            });
-            if !is_valid {
+            let admission = self.admit_entries(message.get_entries(), heads);
+            if admission == Err(Refusal::Invalid) {
                 tracing::warn!(%from, "dropped global entries with an invalid cut");
             } else if !heads.alarms.is_stopped(from) {
                 let (view, term) = (self.log.get_view(), self.consensus.get_status().term);
                 match summary.compare_log(&view.global, term, &self.log.store)? {
-                    Relation::Compatible => self.consensus.handle_message(from.0, message),
+                    Relation::Compatible if admission.is_ok() => {
+                        self.consensus.handle_message(from.0, message);
+                    }
                     Relation::Outdated => {}
                     // Without an alarm, the sender may be the faulty region itself.
                     Relation::Diverged if !heads.alarms.has_alarm() => {
                         tracing::error!(%from, "dropped a message of a diverged global log");
                     }
-                    Relation::Diverged => self.propose_base(&summary, cut, outputs),
+                    Relation::Compatible | Relation::Diverged => {
+                        self.propose_base(&summary, cut, outputs);
+                    }
                 }
             }
         }
@@ -223,10 +233,26 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(())
     }
 
-    fn admit_cut(&self, cut: &Cut, heads: &mut HeadReceiver) -> bool {
-        cut.0.len() == self.reachability.len()
-            && cut.iter().all(|certified| heads.admit_relayed(certified))
-            && cut.reconcile().is_ok()
+    fn admit_entries(&self, entries: &[Entry], heads: &mut HeadReceiver) -> Result<(), Refusal> {
+        entries.iter().try_for_each(|entry| {
+            let GlobalEntry { proposal, .. } = decode_entry(entry).ok_or(Refusal::Invalid)?;
+            proposal.map_or(Ok(()), |proposal| self.admit_cut(&proposal.cut, heads))
+        })
+    }
+
+    fn admit_cut(&self, cut: &Cut, heads: &mut HeadReceiver) -> Result<(), Refusal> {
+        let region_count = self.reachability.len();
+        if cut.0.len() != region_count {
+            return Err(Refusal::Invalid);
+        }
+        match cut.iter().find(|certified| !heads.admit_relayed(certified)).map(|it| it.head.region)
+        {
+            None => cut.reconcile().map(drop).map_err(|_| Refusal::Invalid),
+            Some(region) if region.index() < region_count && heads.alarms.is_stopped(region) => {
+                Err(Refusal::UnverifiableFork)
+            }
+            Some(_) => Err(Refusal::Invalid),
+        }
     }
 
     fn propose_checkpoint(&mut self, now: Now, cut: &Cut) {
@@ -240,10 +266,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             return;
         }
         self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
-        let cut = self.log.merge_cut(cut);
-        if !self.log.is_mergeable(&cut) {
-            return;
-        }
+        let Some(cut) = self.log.select_mergeable(self.log.merge_cut(cut)) else { return };
         if let Err(error) = cut.reconcile() {
             tracing::error!(%error, "skipped a checkpoint");
             return;

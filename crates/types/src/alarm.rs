@@ -108,7 +108,7 @@ impl Alarm {
             if actual != expected {
                 return Err(AlarmError::Region { expected, actual });
             }
-            certified.verify(genesis)?;
+            certified.verify_as_evidence(genesis)?;
         }
         let is_proven = self.derive_kind(genesis) == Some(self.kind);
         is_proven.then_some(()).ok_or(AlarmError::Unproven(self.kind))

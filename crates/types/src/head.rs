@@ -154,4 +154,17 @@ impl CertifiedHead {
         let set = set.ok_or(SignatureError::NoMajority { region })?;
         set.verify_majority(genesis.id(), self.head.compute_hash(), &self.signatures)
     }
+
+    /// Like [`Self::verify`], but also accepts a majority of an earlier set, with which a region
+    /// signs after a rollback to before a change of members. Such a head is only evidence against
+    /// its region. That set gains no power, since it can already sign a false head of its own blocks.
+    pub fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.verify(genesis).or_else(|error| {
+            let (history, digest) = (genesis.get_member_history(), self.head.compute_hash());
+            let sets = history.get_chain(self.head.region).iter().map(|endorsed| &endorsed.set);
+            let is_signed = (sets.take_while(|set| set.height < self.head.height()))
+                .any(|set| set.verify_majority(genesis.id(), digest, &self.signatures).is_ok());
+            is_signed.then_some(()).ok_or(error)
+        })
+    }
 }

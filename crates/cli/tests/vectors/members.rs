@@ -81,10 +81,21 @@ impl<'a> Chain<'a> {
         encode_base64(&receipt)
     }
 
-    fn certify_head(&self, height: u64, keys: &[u8]) -> String {
+    fn create_head(&self, height: u64, delay_ms: u64, keys: &[u8]) -> CertifiedHead {
         let mut head = self.history.checkpoints[0].cut.get_head(SG).unwrap().clone();
-        head.blocks.size = height;
-        encode_base64(&CertifiedHead { signatures: self.sign_value(&head, keys), head })
+        (head.blocks.size, head.time_ms) = (height, head.time_ms + delay_ms);
+        CertifiedHead { signatures: self.sign_value(&head, keys), head }
+    }
+
+    fn certify_head(&self, height: u64, keys: &[u8]) -> String {
+        encode_base64(&self.create_head(height, 0, keys))
+    }
+
+    /// Returns an alarm about a valid head at height 6, and a later one at `height`.
+    fn prove_rollback(&self, height: u64, keys: &[u8]) -> String {
+        let heads = [self.create_head(6, 0, &[2, 3]), self.create_head(height, 1, keys)];
+        let (kind, evidence) = (AlarmKind::Rollback, heads.map(Arc::new).into());
+        encode_base64(&Evidence::Alarm(Alarm { region: SG, kind, evidence, proof: None }))
     }
 }
 
@@ -149,6 +160,9 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
         ("fork of the sets", true, 1, "evidence", prove_fork(&conflicting[1])),
         ("fork by a minority", false, 1, "evidence", prove_fork(&minority[1])),
         ("one set with other signers", false, 1, "evidence", prove_fork(&resigned[1])),
+        ("rollback under an earlier set", true, 4, "evidence", chain.prove_rollback(5, &[0, 1])),
+        ("rollback under one retired key", false, 4, "evidence", chain.prove_rollback(5, &[1])),
+        ("rollback under a later set", false, 4, "evidence", chain.prove_rollback(1, &[2, 3])),
     ];
     let signed_values = signed_values.map(|(name, valid, set_count, field, value)| {
         let mut vector = describe_sets(name, valid, &chain.sets[..set_count]);

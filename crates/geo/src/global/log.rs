@@ -32,10 +32,17 @@ impl<S: GatewayStore> GlobalLog<S> {
         self.lock_view().clone()
     }
 
-    /// Returns whether every region's chain stays reconcilable after an entry with `cut`. Above a
-    /// base, the chains have different forks of the faulty region, so the cut must exclude it.
-    pub fn is_mergeable(&self, cut: &Cut) -> bool {
-        self.lock_view().global.base.number == 0 || !cut.list_stopped_regions().is_empty()
+    /// Returns the part of `cut` that every region can verify and merge into its chain, if any.
+    ///
+    /// Above a base, the chains have different forks of the faulty region, perhaps with different
+    /// keys. Each keeps the head that it has, so a cut must show the region as stopped and omit it.
+    pub fn select_mergeable(&self, mut cut: Cut) -> Option<Cut> {
+        if self.lock_view().global.base.number == 0 {
+            return Some(cut);
+        }
+        let stopped = cut.list_stopped_regions();
+        stopped.iter().for_each(|region| cut.0[region.index()] = None);
+        (!stopped.is_empty() && cut.list_stopped_regions() == stopped).then_some(cut)
     }
 
     /// Returns the cut of the checkpoint that proposing `cut` after the stored entries would give.
@@ -58,7 +65,8 @@ impl<S: GatewayStore> GlobalLog<S> {
         let view = self.get_view();
         let Some(offset) = index.checked_sub(view.global.get_checkpoint_number() + 1) else {
             let Checkpoint { term, time_ms, cut, .. } = self.store.read_checkpoint(index)?;
-            let proposal = self.is_mergeable(&cut).then_some(CheckpointProposal { time_ms, cut });
+            let proposal =
+                self.select_mergeable(cut).map(|cut| CheckpointProposal { time_ms, cut });
             return Ok(GlobalEntry { term, proposal });
         };
         let entry = view.global.uncommitted.get(offset as usize).cloned();

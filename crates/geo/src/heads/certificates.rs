@@ -35,6 +35,12 @@ impl CertificateCache {
         true
     }
 
+    /// Returns whether a head that failed [`Self::verify_certificate`] has the signatures of a
+    /// majority of an earlier member set.
+    pub fn has_retired_certificate(&self, certified: &CertifiedHead) -> bool {
+        certified.verify_as_evidence(&self.genesis).is_ok()
+    }
+
     pub fn insert_verified(&mut self, certified: &Arc<CertifiedHead>) {
         let heads = &mut self.verified[certified.head.region.index()];
         if heads.len() == CAPACITY_PER_REGION {

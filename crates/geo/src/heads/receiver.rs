@@ -128,11 +128,15 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
-        let is_admitted = certified.head.region == from
-            && self.admit_head(&certified)
-            && !self.alarms.is_stopped(from);
+        if certified.head.region != from {
+            return None;
+        }
+        if !self.admit_head(&certified) {
+            self.check_retired_extension(update);
+            return None;
+        }
         let proven_height = self.origins[from.index()].chain.get_proven_height();
-        if !is_admitted || certified.head.height() < proven_height {
+        if self.alarms.is_stopped(from) || certified.head.height() < proven_height {
             return None;
         }
         let is_new = certified.head.height() > proven_height;
@@ -140,10 +144,26 @@ impl HeadReceiver {
         let origin = &mut self.origins[from.index()];
         if is_proven {
             origin.advance_session(SessionState::HeadReceived);
-        } else if epoch == origin.epoch {
-            origin.epoch = epoch.wrapping_add(1);
+        } else {
+            origin.restart_sender(epoch);
         }
         (is_new && is_proven).then_some(certified)
+    }
+
+    /// Raises an alarm if the update's head has retired keys, and its proofs show a fork from the
+    /// proven chain. Such a head never joins that chain.
+    fn check_retired_extension(&mut self, update: HeadUpdate) {
+        let HeadUpdate { epoch, head: certified, base_height, proofs, .. } = update;
+        if !self.certificates.has_retired_certificate(&certified) {
+            return;
+        }
+        let origin = &mut self.origins[certified.head.region.index()];
+        let proofs = list_trees(self.region).into_iter().zip(proofs);
+        if base_height != origin.chain.get_proven_height() {
+            origin.restart_sender(epoch);
+        } else if let Err(alarm) = origin.chain.check_extension(&certified, proofs) {
+            self.alarms.raise(alarm);
+        }
     }
 
     /// Returns whether the update's head, which is above the proven chain, was appended to it.
@@ -264,9 +284,11 @@ impl HeadReceiver {
     }
 
     /// Returns whether the head is certified and valid. One that contradicts a known head raises
-    /// an alarm but is admitted, since an honest region may already depend on it.
+    /// an alarm but is admitted, since an honest region may already depend on it. One with retired
+    /// keys can raise that alarm too, and is never admitted.
     fn admit_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
-        if !self.certificates.verify_certificate(certified) {
+        let is_certified = self.certificates.verify_certificate(certified);
+        if !is_certified && !self.certificates.has_retired_certificate(certified) {
             return false;
         }
         let region = certified.head.region;
@@ -277,7 +299,7 @@ impl HeadReceiver {
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
             self.alarms.raise(alarm);
         }
-        true
+        is_certified
     }
 
     /// Stores `dependencies` if they are certified and complete for `head`.
@@ -342,6 +364,13 @@ impl HeadReceiver {
 }
 
 impl Origin {
+    /// Makes the sender start again from the proven chain, unless `failed_epoch` has already ended.
+    fn restart_sender(&mut self, failed_epoch: Epoch) {
+        if failed_epoch == self.epoch {
+            self.epoch = failed_epoch.wrapping_add(1);
+        }
+    }
+
     /// Raises the session's state to `state`, and to `Verified` once no head blocks the latest.
     fn advance_session(&mut self, state: SessionState) {
         self.session = self.session.max(state);

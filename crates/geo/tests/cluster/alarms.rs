@@ -202,7 +202,7 @@ fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
 
 /// Requires checkpoints in both honest regions that cover their present heights, with equal cuts.
 #[track_caller]
-fn check_checkpoints_resume(cluster: &mut Cluster) {
+pub fn check_checkpoints_resume(cluster: &mut Cluster) {
     let get_latest = |cluster: &Cluster, region: usize| {
         cluster.regions[region].view.global.latest_checkpoint.clone().unwrap()
     };

@@ -8,12 +8,41 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
-use crate::harness::{Cluster, NetworkEvent};
+use crate::alarms::check_checkpoints_resume;
+use crate::harness::{Cluster, NetworkEvent, Region};
 
 const ORIGIN: usize = 2;
 
 fn get_set_number(cluster: &Cluster, observer: usize) -> u32 {
     cluster.regions[observer].view.membership.history.get_latest(RegionId(ORIGIN as u8)).number
+}
+
+fn get_alarm(cluster: &Cluster, observer: usize) -> Option<Arc<Alarm>> {
+    cluster.regions[observer].view.peers[ORIGIN].alarm.clone()
+}
+
+/// Returns the trust root with the sets that `observer` has recorded.
+fn get_genesis(cluster: &Cluster, observer: usize) -> Genesis {
+    let Region { view, config, .. } = &cluster.regions[observer];
+    config.genesis.with_member_history(view.membership.history.clone())
+}
+
+/// The chain and the signing key of `ORIGIN`.
+struct Backup {
+    height: u64,
+    signer: Arc<Signer>,
+}
+
+impl Backup {
+    fn create(cluster: &Cluster) -> Self {
+        let region = &cluster.regions[ORIGIN];
+        Self { height: region.view.height, signer: region.config.signer.clone() }
+    }
+
+    fn restore(self, cluster: &mut Cluster) {
+        cluster.regions[ORIGIN].config.signer = self.signer;
+        cluster.restore_region(ORIGIN, self.height);
+    }
 }
 
 /// Commits both blocks of `change`. The region's only voter keeps its key.
@@ -77,18 +106,13 @@ fn add_and_remove_learners(cluster: &mut Cluster, learner_count: u8, first_key_b
 /// Restores `ORIGIN` between two calls of `extend_chain`, which get the branch 0 and 1.
 fn assert_fork_raises_an_alarm_in_every_region(extend_chain: fn(&mut Cluster, u8)) {
     let mut cluster = Cluster::start();
-    let region = &cluster.regions[ORIGIN];
-    let (height, signer) = (region.view.height, region.config.signer.clone());
+    let backup = Backup::create(&cluster);
     extend_chain(&mut cluster, 0);
     cluster.run_until(2000, |it| get_set_number(it, 0) == get_set_number(it, ORIGIN));
     cluster.network.isolate_region(ORIGIN);
-    cluster.regions[ORIGIN].config.signer = signer;
-    cluster.restore_region(ORIGIN, height);
+    backup.restore(&mut cluster);
     extend_chain(&mut cluster, 1);
     cluster.network.heal_links();
-    let get_alarm = |cluster: &Cluster, observer: usize| {
-        cluster.regions[observer].view.peers[ORIGIN].alarm.clone()
-    };
     cluster.run_until(8000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
     let alarm = get_alarm(&cluster, 0).unwrap();
     assert!(matches!(alarm.proof, Some(AlarmProof::MemberSets(_))), "{alarm:?}");
@@ -121,26 +145,89 @@ fn deliver_with_new_key(cluster: &mut Cluster, destination: usize, key_byte: u8)
     cluster.run_until(20_000, |it| it.regions[destination].view.peers[ORIGIN].decided_count == 1);
 }
 
-#[test]
-fn honest_regions_keep_settling_after_they_accepted_different_keys() {
-    let mut cluster = Cluster::start();
+/// Makes regions 0 and 1 accept different keys of `ORIGIN`, and commit checkpoints with it for
+/// their `durations_ms`.
+fn fork_keys(cluster: &mut Cluster, durations_ms: [u64; 2]) {
     cluster.allow_divergent_checkpoints();
     cluster.exclude_region(ORIGIN);
-    let region = &cluster.regions[ORIGIN];
-    let (height, signer) = (region.view.height, region.config.signer.clone());
-    deliver_with_new_key(&mut cluster, 0, 101);
+    let backup = Backup::create(cluster);
+    deliver_with_new_key(cluster, 0, 101);
+    cluster.run_for(durations_ms[0]);
     cluster.network.cut_links(|_, _| true);
-    cluster.regions[ORIGIN].config.signer = signer;
-    cluster.restore_region(ORIGIN, height);
-    deliver_with_new_key(&mut cluster, 1, 102);
+    backup.restore(cluster);
+    deliver_with_new_key(cluster, 1, 102);
+    cluster.run_for(durations_ms[1]);
+}
+
+#[test]
+fn honest_regions_keep_settling_and_checkpointing_after_they_accepted_different_keys() {
+    for seed in 0..18 {
+        let mut cluster = Cluster::new(3, 200, seed);
+        cluster.step_ms = 20;
+        cluster.run_for(5000);
+        fork_keys(&mut cluster, [seed, seed / 3].map(|it| [0, 4000, 12_000][it as usize % 3]));
+        cluster.network.heal_links();
+        cluster.submit_transfer(0, 1);
+        cluster.submit_transfer(1, 0);
+        cluster.run_until(60_000, |cluster| {
+            let is_settled = |it: usize| cluster.regions[it].view.peers[1 - it].resolved_count == 1;
+            (0..2).all(|region| get_alarm(cluster, region).is_some() && is_settled(region))
+        });
+        check_checkpoints_resume(&mut cluster);
+        cluster.change_leader(seed as usize % 2);
+        check_checkpoints_resume(&mut cluster);
+        for (index, Region { view, .. }) in cluster.regions[..ORIGIN].iter().enumerate() {
+            let genesis = get_genesis(&cluster, index);
+            let cut = &view.global.latest_checkpoint.as_ref().unwrap().cut;
+            assert_eq!(cut.iter().try_for_each(|certified| certified.verify(&genesis)), Ok(()));
+            assert!(cut.reconcile().is_ok(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn rollback_to_before_a_rotation_raises_an_alarm_in_every_region() {
+    // The restored chain is above the rotation's height, and ends below or above the lost one.
+    for (lost_ms, restored_ms, expected_kind) in
+        [(20_000, 3000, AlarmKind::Rollback), (1000, 20_000, AlarmKind::Fork)]
+    {
+        let mut cluster = Cluster::start();
+        let backup = Backup::create(&cluster);
+        cluster.network.cut_links(|low, high| (low, high) == (0, 1));
+        rotate_key(&mut cluster, 101);
+        cluster.run_for(lost_ms);
+        cluster.network.isolate_region(ORIGIN);
+        backup.restore(&mut cluster);
+        cluster.run_for(restored_ms);
+        cluster.network.heal_links();
+        cluster.run_until(5000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+        let (alarm, genesis) = (get_alarm(&cluster, 0).unwrap(), get_genesis(&cluster, 0));
+        assert_eq!((alarm.kind, alarm.verify(&genesis)), (expected_kind, Ok(())));
+        assert!(alarm.evidence[1].verify(&genesis).is_err(), "expected a retired key");
+        check_checkpoints_resume(&mut cluster);
+    }
+}
+
+/// The peers have the set, but no head of the lost blocks.
+#[test]
+fn region_that_lost_its_own_set_raises_an_alarm_about_itself() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(ORIGIN);
+    cluster.run_for(1000);
+    let backup = Backup::create(&cluster);
+    rotate_key(&mut cluster, 101);
+    let endorsed = cluster.regions[ORIGIN].view.membership.history.list_endorsed().last().cloned();
+    let control = Control::RecordMemberSet(endorsed.unwrap());
+    cluster.regions[0].pending.commands.push(Command::Control(control));
+    backup.restore(&mut cluster);
+    cluster.run_for(1000);
+    // A gateway reads other regions' recorded sets only at its start.
+    cluster.change_leader(0);
+    cluster.run_for(2000);
     cluster.network.heal_links();
-    cluster.submit_transfer(0, 1);
-    cluster.submit_transfer(1, 0);
-    cluster.run_until(60_000, |cluster| {
-        let is_stopped = |it: usize| cluster.regions[it].view.peers[ORIGIN].alarm.is_some();
-        let is_settled = |it: usize| cluster.regions[it].view.peers[1 - it].resolved_count == 1;
-        (0..2).all(|region| is_stopped(region) && is_settled(region))
-    });
+    cluster.run_until(15_000, |cluster| get_alarm(cluster, ORIGIN).is_some());
+    assert_eq!(get_alarm(&cluster, ORIGIN).unwrap().kind, AlarmKind::Rollback);
+    check_checkpoints_resume(&mut cluster);
 }
 
 /// Collects the warnings and errors that are logged.
