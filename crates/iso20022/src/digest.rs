@@ -14,16 +14,19 @@ use crate::xml::Element;
 const EXCLUDED_NAMES: [&str; 6] =
     ["PmtId", "InstgAgt", "InstdAgt", "IntrBkSttlmDt", "SttlmTmIndctn", "SplmtryData"];
 
-/// Hashes `transaction`, whose effective instructing and instructed agents are `agents`.
+/// Hashes `transaction`, whose effective instructing and instructed agents are `agents`. The
+/// `settlement_date` is given if it can be all that distinguishes two payments.
 pub(crate) fn compute_digest(
     id: TransferId,
     end_to_end_id: &str,
     transaction: &Element,
     agents: [Option<&Element>; 2],
+    settlement_date: Option<&str>,
 ) -> u64 {
     let mut digester = Digester::default();
     digester.0.update(id.0);
     digester.add_text(end_to_end_id);
+    settlement_date.into_iter().for_each(|date| digester.add_text(date));
     let children = transaction.children.iter();
     let content = children.filter(|child| !EXCLUDED_NAMES.contains(&child.name.as_str()));
     digester.add_elements(content.chain(agents.into_iter().flatten()));

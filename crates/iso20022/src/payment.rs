@@ -10,7 +10,7 @@ use zledger_types::{Amount, Currency, MAX_BATCH_SIZE, Status, Transfer, Transfer
 
 use crate::amount::{Decimal, read_amount};
 use crate::digest::compute_digest;
-use crate::identification::{PaymentType, derive_fallback_id};
+use crate::identification::{PaymentType, derive_fallback_id, read_id};
 use crate::reference::Reference;
 use crate::routing::Party;
 use crate::xml::Element;
@@ -81,6 +81,7 @@ pub(crate) fn read_payments(
         payment_type,
         message_id,
         group_agents: [header.find("InstgAgt")?, header.find("InstdAgt")?],
+        group_date: read_id(header, "IntrBkSttlmDt")?,
         repeat_counts: BTreeMap::new(),
     };
     reader.check_group_agents()?;
@@ -133,6 +134,8 @@ struct PaymentReader<'a> {
     message_id: &'a str,
     /// The instructing and instructed agents of transactions that name none.
     group_agents: [Option<&'a Element>; 2],
+    /// The settlement date of transactions that have none.
+    group_date: Option<String>,
     /// The number of payments so far, by `EndToEndId`, that have no better id.
     repeat_counts: BTreeMap<String, usize>,
 }
@@ -162,7 +165,10 @@ impl PaymentReader<'_> {
         let debtor = Party::read_debtor(transaction, instructing_agent)?;
         let creditor = Party::read_creditor(transaction, instructed_agent)?;
         let agents = [instructing_agent, instructed_agent];
-        let digest = compute_digest(id, &end_to_end_id, transaction, agents);
+        // A UETR is unique forever. A bank may use its other ids again on another day.
+        let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
+        let date = date.filter(|_| ids.uetr.is_none());
+        let digest = compute_digest(id, &end_to_end_id, transaction, agents, date);
         let amount = read_amount(transaction.require("IntrBkSttlmAmt")?);
         let instruction = amount.map(|(amount, currency)| Instruction {
             id,

@@ -70,6 +70,26 @@ fn other_content_under_the_same_id_is_a_duplicate() {
 }
 
 #[test]
+fn another_settlement_date_is_a_resend_only_with_a_uetr() {
+    let uetr = format!("<UETR>{UETR}</UETR>");
+    for (id, expected) in [(&*uetr, "ACSC"), ("<TxId>T-1</TxId>", "RJCT AM05"), ("", "RJCT AM05")] {
+        // The first successor is in the transaction, and the second in the group header.
+        let parse_dated = |successor: &str, day: u8| {
+            let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt>{successor}");
+            parse_instruction(edit_message(&[(&uetr, id), (successor, &date)])).unwrap()
+        };
+        let original = Ledger::new().create_transfer(&parse_dated("<ChrgBr>", 1));
+        for successor in ["<ChrgBr>", "<SttlmInf>"] {
+            let statuses = [1, 2].map(|day| {
+                let recorded = Some((&original, Status::Settled));
+                format_status(&parse_dated(successor, day).get_status(recorded))
+            });
+            assert_eq!(statuses, ["ACSC", expected], "{id} {successor}");
+        }
+    }
+}
+
+#[test]
 fn queries_find_payments_and_never_reject_unknown_ones() {
     let ledger = Ledger::new();
     let create_transfers = |message: String| -> Vec<_> {
