@@ -36,7 +36,7 @@ impl RecordFile {
         Self::new(File::open(path), path, length)
     }
 
-    pub fn length(&self) -> u64 {
+    pub fn get_length(&self) -> u64 {
         self.written_length + self.buffer.len() as u64
     }
 
@@ -63,7 +63,7 @@ impl RecordFile {
         self.read_exact(&mut prefix, offset)?;
         let record_length = u64::from(u32::from_le_bytes(prefix));
         let end = offset + PREFIX_BYTES + record_length;
-        if record_length > MAX_RECORD_BYTES || end > self.length() {
+        if record_length > MAX_RECORD_BYTES || end > self.get_length() {
             return Err(self.describe_corruption(offset, format!("its length is {record_length}")));
         }
         Ok(end)
@@ -94,7 +94,7 @@ impl RecordFile {
     }
 
     pub fn read_values<T: DeserializeOwned>(&self) -> impl Iterator<Item = io::Result<T>> {
-        self.read_range(0, self.length())
+        self.read_range(0, self.get_length())
     }
 
     fn new(file: io::Result<File>, path: &Path, length: u64) -> io::Result<Self> {

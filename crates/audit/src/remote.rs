@@ -41,7 +41,7 @@ impl Remote {
         let get_size = |tree| statement.statement.get_tree(tree).size;
         if let Some(witness) = witnesses.iter().find(|it| find_shorter_tree(it, get_size).is_some())
         {
-            return Err(self.convict(Evidence::Rollback {
+            return Err(self.report_evidence(Evidence::Rollback {
                 witness: witness.clone(),
                 challenge,
                 statement,
@@ -70,7 +70,12 @@ impl Remote {
             for (&(witness, claim), prefix) in claims.iter().zip(prefixes) {
                 if prefix.root != claim.root {
                     let witness = witness.clone();
-                    return Err(self.convict(Evidence::Fork { tree, witness, statement, prefix }));
+                    return Err(self.report_evidence(Evidence::Fork {
+                        tree,
+                        witness,
+                        statement,
+                        prefix,
+                    }));
                 }
             }
         }
@@ -146,7 +151,7 @@ impl Remote {
         let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
         add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
             let reject = || self.reject_reply("a member set", &error);
-            find_fork(&error).map_or_else(reject, |evidence| self.convict(evidence))
+            find_fork(&error).map_or_else(reject, |evidence| self.report_evidence(evidence))
         })
     }
 
@@ -216,7 +221,7 @@ impl Remote {
             for (&receipt, header) in receipts.iter().zip(headers) {
                 if header.header != receipt.header {
                     let receipt = receipt.clone();
-                    return Err(self.convict(Evidence::ContradictedReceipt {
+                    return Err(self.report_evidence(Evidence::ContradictedReceipt {
                         receipt,
                         statement,
                         header,
@@ -248,7 +253,7 @@ impl Remote {
         heights.iter().zip(self.require_count(reply, heights.len())?).map(verify_proof).collect()
     }
 
-    fn convict(&self, evidence: Evidence) -> Failure {
+    fn report_evidence(&self, evidence: Evidence) -> Failure {
         let finding = Finding::from_evidence(&self.genesis, &evidence);
         finding.expect("each part of the evidence was verified").into()
     }

@@ -35,7 +35,7 @@ pub(crate) fn check_history(layout: &AccountLayout, history: &History) -> Violat
 
     let replays = map_regions(region_count, |region| {
         let mut violations = Violations::default();
-        let credits = IncomingCredit::collect(&orders, region);
+        let credits = IncomingCredit::list_for_destination(&orders, region);
         balances::replay_region(
             layout,
             history,

@@ -156,7 +156,7 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Returns whether it includes the block at `heights[region]` of every region.
-    pub fn covers(&self, heights: &[u64]) -> bool {
+    pub fn covers_heights(&self, heights: &[u64]) -> bool {
         self.heights.iter().zip(heights).all(|(covered, height)| covered >= height)
     }
 

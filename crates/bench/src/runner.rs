@@ -73,8 +73,9 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     let cluster = runner.audit.cluster.clone();
     let update = cluster.update_member_sets().await;
     let genesis = cluster.genesis().clone();
-    let record =
-        runner.finish(result.and(update.map_err(|failure| anyhow::anyhow!("{failure:#}")))).await;
+    let record = runner
+        .build_record(result.and(update.map_err(|failure| anyhow::anyhow!("{failure:#}"))))
+        .await;
     drop(deployment);
 
     let _stage = options.progress.start_stage("Checking what the clients recorded");
@@ -148,7 +149,7 @@ impl Runner {
         }
         self.measure_resources().await?;
         if self.audit.rewritten_regions.is_empty() {
-            self.recover().await?;
+            self.resolve_all_transfers().await?;
             self.collect_final_state().await?;
         } else {
             // The channels of a rewritten region stop, so its transfers never become final.
@@ -202,7 +203,7 @@ impl Runner {
     }
 
     /// Gathers what the run has recorded, whether or not it reached its end.
-    async fn finish(mut self, result: Result<()>) -> RunRecord {
+    async fn build_record(mut self, result: Result<()>) -> RunRecord {
         let results = [result, self.finish_load().await, self.measure_resources().await];
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));

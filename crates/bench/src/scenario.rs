@@ -120,7 +120,7 @@ impl Link {
     }
 
     /// Returns whether this is the link between the two regions, in either order.
-    pub fn connects(&self, [first, second]: &[String; 2]) -> bool {
+    pub fn is_between(&self, [first, second]: &[String; 2]) -> bool {
         self.between.contains(first) && self.between.contains(second)
     }
 }
@@ -154,7 +154,7 @@ impl Scenario {
 
     /// Returns the initial conditions of the link `between` two regions.
     pub fn get_link(&self, between: &[String; 2]) -> Link {
-        self.links.iter().find(|link| link.connects(between)).cloned().unwrap_or_else(|| Link {
+        self.links.iter().find(|link| link.is_between(between)).cloned().unwrap_or_else(|| Link {
             between: between.clone(),
             rtt_ms: 0.0,
             jitter_ms: 0.0,
@@ -222,7 +222,7 @@ impl Scenario {
     fn validate_link(&self, link: &Link, earlier_links: &[Link]) -> Result<()> {
         self.find_pair(&link.between)?;
         ensure!(
-            !earlier_links.iter().any(|earlier| earlier.connects(&link.between)),
+            !earlier_links.iter().any(|earlier| earlier.is_between(&link.between)),
             "the link is listed twice"
         );
         link.validate()

@@ -162,7 +162,7 @@ impl ConfigurationLog {
     }
 
     /// Drops the entries that were replaced, and adds those of `candidates` that were appended.
-    pub fn update(
+    pub fn update_entries(
         &mut self,
         candidates: Vec<(Position, Configuration)>,
         commit_index: u64,

@@ -129,7 +129,7 @@ impl<L: LogSource> Consensus<L> {
         }
         let Message { term, incarnation, trust, body } = message;
         let sender = Sender { member: from, term, incarnation, trust };
-        self.presence.record(sender, self.tick_count);
+        self.presence.record_message(sender, self.tick_count);
         match body {
             Body::Append { previous, entries, commit_index } => {
                 self.handle_append(sender, previous, entries, commit_index);

@@ -107,7 +107,7 @@ impl<L: LogSource> Store<L> {
     }
 
     /// Evicts entries up to `durable_index` while the cache exceeds `max_bytes`.
-    pub fn evict(&mut self, durable_index: u64, max_bytes: u64) {
+    pub fn evict_entries(&mut self, durable_index: u64, max_bytes: u64) {
         while self.cached_bytes > max_bytes
             && let Some(entry) = self.cache.pop_front_if(|entry| entry.index <= durable_index)
         {

@@ -32,7 +32,7 @@ impl Writes {
     }
 
     /// Records a batch after which the log ends at `last_index`.
-    pub fn issue(
+    pub fn issue_batch(
         &mut self,
         hard_state: HardState,
         entries: Vec<Entry>,
@@ -52,7 +52,7 @@ impl Writes {
     }
 
     /// Completes the batches up to `number`. Returns the new durable index, if any was pending.
-    pub fn complete(&mut self, number: u64) -> Option<u64> {
+    pub fn complete_batches(&mut self, number: u64) -> Option<u64> {
         let mut durable_index = None;
         while self.get_durable_number() < number
             && let Some(write) = self.pending.pop_front()

@@ -93,11 +93,11 @@ impl FileEdit {
             Operation::PatchSector { sector, offset, patch, end } => {
                 let start = (usize::from(*sector) * 512 % length) / 512 * 512;
                 let start = start + usize::from(*offset % 64);
-                apply_patch(&mut bytes, start, patch, |offset| end.locate(offset, length));
+                apply_patch(&mut bytes, start, patch, |offset| end.compute_offset(offset, length));
             }
             Operation::PatchAnywhere { offset, patch, end } => {
                 let start = usize::from(*offset) % length;
-                apply_patch(&mut bytes, start, patch, |offset| end.locate(offset, length));
+                apply_patch(&mut bytes, start, patch, |offset| end.compute_offset(offset, length));
             }
             Operation::Damage(edits) => bytes = edits.apply(&bytes),
             Operation::Remove => return disk.remove(name),
@@ -107,7 +107,7 @@ impl FileEdit {
 }
 
 impl BlockEnd {
-    fn locate(&self, patch_end: usize, file_length: usize) -> usize {
+    fn compute_offset(&self, patch_end: usize, file_length: usize) -> usize {
         match self {
             Self::Adjacent => patch_end + 4,
             Self::After(distance) => patch_end + 4 + usize::from(*distance),

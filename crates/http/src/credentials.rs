@@ -56,8 +56,8 @@ impl<B: Backend> CredentialCheck<B> {
         }
         match status {
             CredentialStatus::Active => Ok(()),
-            CredentialStatus::Revoked => Err(self.refuse(ProblemCode::Forbidden, "is revoked")),
-            CredentialStatus::Unrecorded => Err(self.refuse(
+            CredentialStatus::Revoked => Err(self.create_refusal(ProblemCode::Forbidden, "is revoked")),
+            CredentialStatus::Unrecorded => Err(self.create_refusal(
                 ProblemCode::Forbidden,
                 "is not recorded in this region; an operator must run `zledger admin credential issue`",
             )),
@@ -101,7 +101,7 @@ impl<B: Backend> CredentialCheck<B> {
             None => {
                 let code =
                     if may_write { ProblemCode::OutcomeUnknown } else { ProblemCode::Forbidden };
-                self.refuse(code, "was revoked during the request").into_response()
+                self.create_refusal(code, "was revoked during the request").into_response()
             }
         }
     }
@@ -110,7 +110,7 @@ impl<B: Backend> CredentialCheck<B> {
         self.backend.get_administration().credentials.get_status(&self.identity)
     }
 
-    fn refuse(&self, code: ProblemCode, cause: &str) -> Error {
+    fn create_refusal(&self, code: ProblemCode, cause: &str) -> Error {
         let ClientIdentity { principal, credential, .. } = self.identity;
         Error::new(code, format!("credential {credential} of {principal} {cause}"))
     }

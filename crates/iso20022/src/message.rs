@@ -54,7 +54,7 @@ pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
     collect_messages(&root, &mut messages);
     let [element] = messages[..] else { return Err(MessageError::MessageCount(messages.len())) };
     // Some envelopes put the message's own element in their namespace, but never its content.
-    let namespace = &*element.find("GrpHdr")?.unwrap_or(element).namespace;
+    let namespace = &*element.find_element("GrpHdr")?.unwrap_or(element).namespace;
     let (payment_type, name) = identify_message(&element.name, namespace).ok_or_else(|| {
         MessageError::Unsupported { name: element.name.to_string(), namespace: namespace.into() }
     })?;

@@ -52,7 +52,7 @@ impl Instruction {
         let reference = reference.filter(|reference| reference.digest == self.digest);
         match (recorded, reference.map(|reference| reference.routing_failure)) {
             (Some((_, Status::Rejected(_))), Some(Some(failure))) => {
-                PaymentStatus::Rejected(failure.describe(self))
+                PaymentStatus::Rejected(failure.to_status_reason(self))
             }
             (Some((transfer, status)), Some(_)) => PaymentStatus::from_ledger(transfer, status),
             _ => PaymentStatus::Rejected(ReasonCode::Duplication.with_detail(
@@ -72,15 +72,16 @@ pub(crate) fn read_payments(
     payment_type: PaymentType,
     message_id: &str,
 ) -> Result<Vec<Payment>, StatusReason> {
-    let header = message.require("GrpHdr")?;
+    let header = message.require_element("GrpHdr")?;
     let transactions = list_transactions(message, "CdtTrfTxInf")?;
     check_count(header, transactions.len())?;
-    let amounts = transactions.iter().map(|transaction| transaction.require("IntrBkSttlmAmt"));
+    let amounts =
+        transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
     let mut reader = PaymentReader {
         payment_type,
         message_id,
-        group_agents: [header.find("InstgAgt")?, header.find("InstdAgt")?],
+        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
         group_date: read_id(header, "IntrBkSttlmDt")?,
         repeat_counts: BTreeMap::new(),
     };
@@ -103,7 +104,7 @@ pub(crate) fn list_transactions<'a>(
 }
 
 fn check_count(header: &Element, count: usize) -> Result<(), StatusReason> {
-    let stated = header.require("NbOfTxs")?.get_value()?;
+    let stated = header.require_element("NbOfTxs")?.get_value()?;
     if stated.parse() == Ok(count) {
         return Ok(());
     }
@@ -116,7 +117,7 @@ fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReas
     let read_units = |element: &Element| Decimal::parse(element.get_value().ok()?)?.to_sum_units();
     let sum = amounts.iter().try_fold(0_u128, |sum, amount| sum.checked_add(read_units(amount)?));
     for (name, has_currency) in [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true)] {
-        let Some(total) = header.find(name)? else { continue };
+        let Some(total) = header.find_element(name)? else { continue };
         let detail = if sum.is_none() || read_units(total) != sum {
             format!("{name} is not the sum of IntrBkSttlmAmt: {:?}", total.get_text())
         } else if has_currency && amounts.iter().any(|amount| amount.currency != total.currency) {
@@ -154,14 +155,14 @@ impl PaymentReader<'_> {
     /// A structural error rejects the whole message, and an invalid amount only its payment.
     fn read_payment(&mut self, transaction: &Element) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
-        let ids = PaymentIds::read(transaction.require("PmtId")?, "")?;
+        let ids = PaymentIds::read(transaction.require_element("PmtId")?, "")?;
         let end_to_end_id = ids.end_to_end_id.clone();
         let end_to_end_id =
             end_to_end_id.ok_or_else(|| transaction.describe_absence("PmtId/EndToEndId"))?;
         let id = ids.derive_transfer_id(payment_type);
         let id = id.unwrap_or_else(|| self.assign_fallback_id(&end_to_end_id));
-        let instructing_agent = transaction.find("InstgAgt")?.or(self.group_agents[0]);
-        let instructed_agent = transaction.find("InstdAgt")?.or(self.group_agents[1]);
+        let instructing_agent = transaction.find_element("InstgAgt")?.or(self.group_agents[0]);
+        let instructed_agent = transaction.find_element("InstdAgt")?.or(self.group_agents[1]);
         let debtor = Party::read_debtor(transaction, instructing_agent)?;
         let creditor = Party::read_creditor(transaction, instructed_agent)?;
         let agents = [instructing_agent, instructed_agent];
@@ -169,7 +170,7 @@ impl PaymentReader<'_> {
         let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
         let date = date.filter(|_| ids.uetr.is_none());
         let digest = compute_digest(id, &end_to_end_id, transaction, agents, date);
-        let amount = read_amount(transaction.require("IntrBkSttlmAmt")?);
+        let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
         let instruction = amount.map(|(amount, currency)| Instruction {
             id,
             amount,

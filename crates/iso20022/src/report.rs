@@ -129,10 +129,10 @@ impl ReportSummary {
     /// Parses the result of [`StatusReport::encode`].
     pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
         let document = parse_document(bytes)?;
-        let report = document.require("FIToFIPmtStsRpt")?;
+        let report = document.require_element("FIToFIPmtStsRpt")?;
         let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
         Ok(Self {
-            group: read_summary(report.require("OrgnlGrpInfAndSts")?, "GrpSts")?,
+            group: read_summary(report.require_element("OrgnlGrpInfAndSts")?, "GrpSts")?,
             transactions: transactions.collect::<Result<_, _>>()?,
         })
     }
@@ -146,9 +146,9 @@ fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSumma
     };
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
-        status: element.require(status_name)?.get_text().to_owned(),
+        status: element.require_element(status_name)?.get_text().to_owned(),
         reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find("StsRsnInf")?.map(read_detail),
+        detail: element.find_element("StsRsnInf")?.map(read_detail),
         transfer_id: element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok()),
     })
 }

@@ -45,10 +45,10 @@ impl Party {
         let mut party = Self { ledger_account: None, identifiers: Vec::new() };
         party.add_identifiers(first_agent)?;
         for name in agent_names {
-            party.add_identifiers(transaction.find(name)?)?;
+            party.add_identifiers(transaction.find_element(name)?)?;
         }
         for name in account_names {
-            let Some(account) = transaction.find(name)? else { continue };
+            let Some(account) = transaction.find_element(name)? else { continue };
             // A mistyped ledger account must fail, and not select the default account.
             let id = account.find_text("Id/Othr/Id")?.filter(|id| id.matches(':').count() == 2);
             party.ledger_account = party.ledger_account.or(id.map(str::to_owned));
@@ -58,7 +58,7 @@ impl Party {
 
     fn add_identifiers(&mut self, agent: Option<&Element>) -> Result<(), StatusReason> {
         let Some(agent) = agent else { return Ok(()) };
-        let Some(institution) = agent.find("FinInstnId")? else { return Ok(()) };
+        let Some(institution) = agent.find_element("FinInstnId")? else { return Ok(()) };
         let bic = institution.find_text("BICFI")?.or(institution.find_text("BIC")?);
         self.identifiers.extend(bic.map(str::to_owned));
         if let Some(member) = institution.find_text("ClrSysMmbId/MmbId")? {
@@ -115,7 +115,7 @@ impl RoutingFailure {
     }
 
     /// Names the values in `instruction` that the failure is about.
-    pub fn describe(self, instruction: &Instruction) -> StatusReason {
+    pub fn to_status_reason(self, instruction: &Instruction) -> StatusReason {
         let is_creditor = matches!(self, Self::UnknownCreditorBank | Self::NoCreditAccount);
         let party = if is_creditor { &instruction.creditor } else { &instruction.debtor };
         let names = party.ledger_account.iter().chain(&party.identifiers).map(String::as_str);

@@ -65,7 +65,7 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
     }
     let default_group = groups.first().filter(|_| groups.len() == 1);
     let read_query = |transaction: &Element| {
-        let group = transaction.find("OrgnlGrpInf")?.map(read_group).transpose()?;
+        let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
         let ids = PaymentIds::read(transaction, "Orgnl")?;
         Ok(create_query(ids, group.or_else(|| default_group.cloned())))
     };

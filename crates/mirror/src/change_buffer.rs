@@ -88,7 +88,7 @@ impl ChangeBuffer {
     }
 
     /// Returns [`Self::get_chain`] as one delta that has each account once.
-    pub fn coalesce(&self, since_height: u64, max_height: u64) -> io::Result<Option<Delta>> {
+    pub fn coalesce_chain(&self, since_height: u64, max_height: u64) -> io::Result<Option<Delta>> {
         let chain = self.get_chain(since_height, max_height);
         let Some(last) = chain.last() else { return Ok(None) };
         let newest_first = chain.iter().rev().flat_map(|delta| delta.accounts.decode());

@@ -104,7 +104,7 @@ impl Mirror {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let is_holder = regions.len() > 1
-            && (config.replica < config.holder_count || Store::exists(&*disk).unwrap_or(false));
+            && (config.replica < config.holder_count || Store::has_files(&*disk).unwrap_or(false));
         let reader = MirrorReader::default();
         reader.publish_holders((0..config.holder_count).collect());
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();

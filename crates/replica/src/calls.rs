@@ -163,11 +163,11 @@ impl CallHost {
         Address { region: self.context.region(), replica: Some(self.context.replica()) }
     }
 
-    fn route(&mut self, message: Box<CallMessage>, ports: &impl Ports) {
+    fn route_message(&mut self, message: Box<CallMessage>, ports: &impl Ports) {
         let (own, to) = (self.get_own_address(), message.to);
         let next_hop = if to.region == own.region { to.replica } else { self.context.get_leader() };
         match next_hop.filter(|&replica| Some(replica) != own.replica) {
-            None if to.region == own.region => self.deliver(*message, ports),
+            None if to.region == own.region => self.deliver_message(*message, ports),
             None => ports.send(GatewayInput::Route(
                 to.region,
                 Lane::Control,
@@ -195,10 +195,14 @@ impl CallHost {
 
     fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
         let (from, body) = (self.get_own_address(), Body::Result(result));
-        self.route(Box::new(CallMessage { from, to, id, body }), ports);
+        self.route_message(Box::new(CallMessage { from, to, id, body }), ports);
     }
 
-    fn deliver(&mut self, CallMessage { from, id, body, .. }: CallMessage, ports: &impl Ports) {
+    fn deliver_message(
+        &mut self,
+        CallMessage { from, id, body, .. }: CallMessage,
+        ports: &impl Ports,
+    ) {
         match body {
             Body::Call(call @ Call::ProveSteps { key, .. }) => {
                 let job = Job::Answer { caller: from, id, call };
@@ -242,7 +246,7 @@ impl Actor for CallHost {
                 })
             }
         };
-        self.route(message, ports);
+        self.route_message(message, ports);
         Ok(())
     }
 

@@ -90,7 +90,7 @@ impl Certifier {
         let seal = self.pending.entry(height).or_default();
         seal.own = Some((head, digest, view));
         seal.signatures.extend(signed.map(|signed| (signed.signature.replica, signed)));
-        Ok((signed, self.evaluate(height)?))
+        Ok((signed, self.evaluate_seal(height)?))
     }
 
     /// Adds another replica's signature. Returns the cut if it completes a majority.
@@ -100,19 +100,19 @@ impl Certifier {
         }
         let seal = self.pending.entry(signed.height).or_default();
         seal.unverified.insert(signed.signature.replica, signed);
-        self.evaluate(signed.height)
+        self.evaluate_seal(signed.height)
     }
 
     /// Compares this replica's head at `height`, now or once it is executed, with a certified one.
     pub fn confirm(&mut self, height: u64, digest: Hash) -> io::Result<()> {
         if height > self.confirmed_height {
             self.pending.entry(height).or_default().certified_digest = Some(digest);
-            self.evaluate(height)?;
+            self.evaluate_seal(height)?;
         }
         Ok(())
     }
 
-    fn evaluate(&mut self, height: u64) -> io::Result<Option<Cut>> {
+    fn evaluate_seal(&mut self, height: u64) -> io::Result<Option<Cut>> {
         let seal = self.pending.entry(height).or_default();
         let membership = seal.own.as_ref().map(|(_, _, view)| view.membership.clone());
         let majority = membership.map_or(usize::MAX, |membership| {

@@ -72,7 +72,8 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn start_request(&mut self, service: Service<VirtualPorts>, job: Job, at: Invocation) {
         let operation = job.operation.clone();
-        let reply = async move { execute(&service, operation).await.unwrap_or_else(Reply::Error) };
+        let reply =
+            async move { execute_job(&service, operation).await.unwrap_or_else(Reply::Error) };
         self.pending.push(PendingRequest { job, invocation: at, reply: Box::pin(reply) });
     }
 
@@ -101,7 +102,7 @@ impl Clients {
     }
 }
 
-async fn execute(
+async fn execute_job(
     service: &Service<VirtualPorts>,
     operation: Operation,
 ) -> Result<Reply, ServiceError> {

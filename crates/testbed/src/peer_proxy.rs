@@ -71,7 +71,7 @@ struct Direction {
 }
 
 impl Direction {
-    fn reverse(&self) -> Self {
+    fn to_reversed(&self) -> Self {
         Self { isolations: self.isolations.clone(), sender: self.receiver, receiver: self.sender }
     }
 
@@ -112,7 +112,7 @@ async fn proxy_connection(
     let (dialer_reader, dialer_writer) = dialer.split();
     let (target_reader, target_writer) = target.split();
     tokio::try_join!(
-        outbound.reverse().forward_bytes(target_reader, dialer_writer),
+        outbound.to_reversed().forward_bytes(target_reader, dialer_writer),
         outbound.forward_bytes(dialer_reader, target_writer),
     )?;
     Ok(())

@@ -59,7 +59,7 @@ impl ReplicaProcess {
         }
     }
 
-    pub(crate) fn observe(&mut self) -> Result<Observation> {
+    pub(crate) fn observe_state(&mut self) -> Result<Observation> {
         self.refresh_state()?;
         Ok(Observation {
             state: self.state,

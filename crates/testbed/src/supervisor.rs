@@ -118,7 +118,7 @@ impl Supervisor {
         }
         directory.remove_client_files()?;
 
-        let supervisor = Self::configure(&options, directory, ports, links).await?;
+        let supervisor = Self::configure_replicas(&options, directory, ports, links).await?;
         if new_ledger.is_some() {
             let format_disk = async |replica: &Replica| {
                 let is_spare = replica.name.index >= topology.replica_count;
@@ -135,7 +135,7 @@ impl Supervisor {
     }
 
     /// Writes the replicas' configuration files, and returns a supervisor with no processes yet.
-    async fn configure(
+    async fn configure_replicas(
         options: &ClusterOptions,
         directory: ClusterDirectory,
         ports: PortRange,
@@ -232,7 +232,7 @@ impl Supervisor {
     /// Waits until `replica` is ready. It fails if the replica has no process.
     async fn wait_until_ready(&self, replica: &Replica) -> Result<()> {
         while !self.probe.is_ready(replica.api_address).await {
-            let observation = replica.process.lock().await.observe()?;
+            let observation = replica.process.lock().await.observe_state()?;
             match (observation.state, observation.exits.last()) {
                 (ProcessState::Running | ProcessState::Paused, _) => {}
                 (ProcessState::Exited, Some(exit)) => bail!("{exit}"),
@@ -309,7 +309,7 @@ impl Supervisor {
     async fn get_status(&self) -> Result<ClusterStatus> {
         let mut replicas = Vec::new();
         for (index, replica) in self.replicas.iter().enumerate() {
-            let observation = replica.process.lock().await.observe()?;
+            let observation = replica.process.lock().await.observe_state()?;
             replicas.push(ReplicaStatus {
                 name: replica.name.clone(),
                 url: self.ports.get_api_url(

@@ -45,7 +45,7 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
-    pub async fn dial(
+    pub async fn dial_region(
         peer: &Peer,
         replica: u8,
         target: &PeerReplica,

@@ -158,7 +158,8 @@ impl Link {
         for (replica, target) in replicas {
             if is_sweep || self.last_leader == Some(replica) {
                 let peer = self.peer.clone();
-                let connect = async move { Connections::dial(&peer, replica, &target).await };
+                let connect =
+                    async move { Connections::dial_region(&peer, replica, &target).await };
                 self.dialled_attempts.spawn(self.create_attempt(term, connect));
             }
         }

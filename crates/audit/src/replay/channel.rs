@@ -96,7 +96,7 @@ impl Channel {
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
         self.check_delivery("ending", sequence, self.resolved_count, self.anchor.decided_count)?;
-        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.length() {
+        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
             self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
         }
         let transfer = (self.oldest_holds.pop_front())

@@ -51,7 +51,7 @@ impl CrossChecks<'_> {
                 .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
             let cause = "it recorded an alarm that proves nothing";
             return Err(finding.map_or_else(
-                || self.accuse(recorder, FindingKind::RuleViolation, cause),
+                || self.report_fault(recorder, FindingKind::RuleViolation, cause),
                 Into::into,
             ));
         }
@@ -115,7 +115,7 @@ impl CrossChecks<'_> {
                 let source = get_region_name(self.genesis, source);
                 let detail =
                     format!("transfer {}, hold {sequence} from {source}: {cause}", hold.id);
-                Err(self.accuse(region, FindingKind::RuleViolation, detail))
+                Err(self.report_fault(region, FindingKind::RuleViolation, detail))
             };
             if decided != hold {
                 return reject(destination, "the decision is on another transfer".into());
@@ -162,7 +162,7 @@ impl CrossChecks<'_> {
         }
         if let Err(cause) = certified.verify(self.genesis) {
             let detail = format!("block {recorded_at} has an uncertified head: {cause}");
-            return Err(self.accuse(recorder, FindingKind::RuleViolation, detail));
+            return Err(self.report_fault(recorder, FindingKind::RuleViolation, detail));
         }
         let (kind, cause) = match has_head {
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
@@ -196,7 +196,7 @@ impl CrossChecks<'_> {
         Ok(Finding { evidence, ..Finding::new(self.genesis, region, FindingKind::Fork, detail) })
     }
 
-    fn accuse(
+    fn report_fault(
         &self,
         region: RegionId,
         kind: FindingKind,

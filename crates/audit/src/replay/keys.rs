@@ -37,7 +37,7 @@ impl KeyRuns {
             file.append_value(&chunk.iter().copied().map(unpack_key).collect::<Vec<_>>())?;
         }
         self.open_run.clear();
-        self.run_ends.push(file.length());
+        self.run_ends.push(file.get_length());
         Ok(())
     }
 

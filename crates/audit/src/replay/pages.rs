@@ -44,7 +44,7 @@ fn verify_pages(
     sender: &SyncSender<Result<VerifiedPage, Fault>>,
 ) -> Result<(), Fault> {
     let mut owners = (0..thread_count).cycle();
-    while offset < file.length() {
+    while offset < file.get_length() {
         if owners.next() != Some(worker_index) {
             offset = file.skip_record(offset)?;
             continue;

@@ -153,7 +153,8 @@ fn load_state(path: &Path) -> io::Result<RegionState> {
     let (file, mut offset) = (RecordFile::open_for_read(path, fs::metadata(path)?.len())?, 0);
     let state = RegionState::decode(&file.read_record(&mut offset)?);
     let mut state = state.map_err(|error| add_path(path, error.into()))?;
-    let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.length()));
+    let accounts =
+        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
     Ok(state)
 }

@@ -82,7 +82,7 @@ impl Spill {
     /// Returns whether replay computed `head` at its height, or `None` if that was not exported.
     pub fn has_head(&self, head: &zledger_types::Head) -> io::Result<Option<bool>> {
         let Some(index) = head.height().checked_sub(1) else { return Ok(Some(false)) };
-        if index >= self.heads.length() / BLOCK_RECORD_BYTES {
+        if index >= self.heads.get_length() / BLOCK_RECORD_BYTES {
             return Ok(None);
         }
         Ok(Some(self.read_block_hashes(index)?.head == head.compute_hash()))

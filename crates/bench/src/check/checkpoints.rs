@@ -16,7 +16,7 @@ pub fn check_checkpoints(layout: &AccountLayout, history: &History, violations: 
         }
     }
     for (previous, next) in chain.values().zip(chain.values().skip(1)) {
-        if !next.covers(&previous.heights) {
+        if !next.covers_heights(&previous.heights) {
             let description = format_args!(
                 "checkpoint {} covers heights {:?}, after {:?}",
                 next.number, next.heights, previous.heights

@@ -51,7 +51,7 @@ pub fn check_linearizability(
     for (number, (region, reply)) in list_replies(history, orders).into_iter().enumerate() {
         let (invoked_at, completed_at) = reply.get_interval();
         for (_, (region, seen)) in in_flight.extract_if(..(invoked_at, 0), |_, _| true) {
-            floors.raise(region, &seen);
+            floors.raise_bounds(region, &seen);
         }
         let possible_counts = orders.iter().map(|order| order.count_possible(completed_at));
         let mut allowed = Bounds::from_counts(region, possible_counts);
@@ -83,7 +83,7 @@ pub fn check_linearizability(
 struct Floors(Vec<Vec<usize>>);
 
 impl Floors {
-    fn raise(&mut self, region: usize, seen: &Bounds) {
+    fn raise_bounds(&mut self, region: usize, seen: &Bounds) {
         let region_count = self.0.len();
         let mut raise = |region: usize, cursor: usize, value: usize| {
             self.0[region][cursor] = self.0[region][cursor].max(value);

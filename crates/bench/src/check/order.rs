@@ -126,7 +126,7 @@ pub struct IncomingCredit {
 
 impl IncomingCredit {
     /// Returns the credits that the other regions sent to `destination`, sorted by `not_before`.
-    pub fn collect(orders: &[Order], destination: usize) -> Vec<Self> {
+    pub fn list_for_destination(orders: &[Order], destination: usize) -> Vec<Self> {
         let mut credits = Vec::new();
         for order in orders {
             for OrderedTransfer { record, outcome, not_before, .. } in &order.transfers {

@@ -182,7 +182,7 @@ async fn wait_for_coverage(
         let reply = auditor.get_checkpoint(context.get_region_name(region), None).await;
         let checkpoint =
             reply.ok().and_then(|reply| convert_checkpoint(&context.layout, &reply).ok());
-        if checkpoint.is_some_and(|checkpoint| checkpoint.covers(&heights)) {
+        if checkpoint.is_some_and(|checkpoint| checkpoint.covers_heights(&heights)) {
             return context.clock.read_time();
         }
         sleep(CHECKPOINT_POLL_INTERVAL).await;

@@ -34,7 +34,7 @@ struct LinkState {
 }
 
 impl LinkState {
-    async fn apply(&self, controller: &Controller) -> Result<()> {
+    async fn apply_conditions(&self, controller: &Controller) -> Result<()> {
         let rtt_ms = self.oscillating_rtt_ms.unwrap_or(self.configured.rtt_ms);
         apply_link(controller, &Link { rtt_ms, ..self.configured.clone() }).await
     }
@@ -87,7 +87,7 @@ impl Links {
     }
 
     fn get_state(&self, scenario: &Scenario, between: &[String; 2]) -> &Arc<Mutex<LinkState>> {
-        let index = scenario.list_links().iter().position(|link| link.connects(between));
+        let index = scenario.list_links().iter().position(|link| link.is_between(between));
         &self.states[index.expect("scenario validation checks between")]
     }
 }
@@ -191,7 +191,7 @@ impl Runner {
     ) -> Result<()> {
         let mut state = self.links.get_state(&self.context.scenario, between).lock().await;
         state.configured = state.configured.apply_changes(changes)?;
-        state.apply(self.get_controller()).await
+        state.apply_conditions(self.get_controller()).await
     }
 
     pub(super) fn start_oscillation(&mut self, oscillation: &Oscillation) {
@@ -237,7 +237,7 @@ async fn oscillate_link(
     let set_round_trip = async |rtt_ms| {
         let mut state = state.lock().await;
         state.oscillating_rtt_ms = rtt_ms;
-        state.apply(&controller).await
+        state.apply_conditions(&controller).await
     };
     let (mut edge, mut is_high) = (Instant::now(), false);
     while edge < end {

@@ -27,7 +27,7 @@ impl Runner {
     }
 
     /// Brings every transfer to its final outcome.
-    pub(super) async fn recover(&mut self) -> Result<()> {
+    pub(super) async fn resolve_all_transfers(&mut self) -> Result<()> {
         let stage = self
             .progress
             .start_stage("Stopping the load and waiting until every transfer is final");

@@ -78,7 +78,7 @@ impl Runner {
                 bail!("{name} has no checkpoint")
             };
             let checkpoint = convert_checkpoint(&self.context.layout, &reply)?;
-            let is_expected = checkpoint.covers(heights) && predicate(&checkpoint);
+            let is_expected = checkpoint.covers_heights(heights) && predicate(&checkpoint);
             ensure!(
                 is_expected,
                 "{name} has {checkpoint:?}, expected one that settles heights {heights:?}"

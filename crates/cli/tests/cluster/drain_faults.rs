@@ -42,7 +42,7 @@ async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
     .await;
     open_accounts(&cluster).await;
     let script = async |phases: &Phases| {
-        let backlog = Backlog::submit(&cluster, BACKLOG_COUNT).await;
+        let backlog = Backlog::buffer_transfers(&cluster, BACKLOG_COUNT).await;
         phases.start_next().await;
         cluster.controller.heal(LINK, false).await.unwrap();
         backlog.wait_for_percent(5).await;
@@ -64,7 +64,7 @@ async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
 async fn large_backlog_drains_in_order_under_load_through_crashes_and_a_flapping_link() {
     let cluster = start_large_backlog_cluster().await;
     let script = async |phases: &Phases| {
-        let backlog = Backlog::submit(&cluster, LARGE_BACKLOG_COUNT).await;
+        let backlog = Backlog::buffer_transfers(&cluster, LARGE_BACKLOG_COUNT).await;
         phases.start_next().await;
         cluster.controller.heal(LINK, false).await.unwrap();
         backlog.wait_for_percent(5).await;
@@ -83,7 +83,7 @@ async fn large_backlog_drains_in_order_under_load_through_crashes_and_a_flapping
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn large_backlog_drains_without_new_traffic_through_crashes_and_a_flapping_link() {
     let cluster = start_large_backlog_cluster().await;
-    let backlog = Backlog::submit(&cluster, LARGE_BACKLOG_COUNT).await;
+    let backlog = Backlog::buffer_transfers(&cluster, LARGE_BACKLOG_COUNT).await;
     cluster.controller.heal(LINK, false).await.unwrap();
     backlog.wait_for_percent(50).await;
     backlog.finish_with_faults().await;
@@ -180,7 +180,7 @@ struct Backlog<'a> {
 
 impl<'a> Backlog<'a> {
     /// Cuts the link, and buffers `count` transfers.
-    async fn submit(cluster: &'a TestCluster, count: u64) -> Self {
+    async fn buffer_transfers(cluster: &'a TestCluster, count: u64) -> Self {
         cluster.controller.cut(LINK, false).await.unwrap();
         let get_link = async || cluster.get_newest_status("sg").await.links["fra"].clone();
         wait_until("sg is autonomous", async || get_link().await.mode == LinkMode::Autonomous)

@@ -114,7 +114,10 @@ impl<L: LogSource> Consensus<L> {
         if self.is_only_voter() {
             self.run_raft(|raft| raft.become_candidate());
         } else {
-            self.step(eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
+            self.step_raft(eraftpb::Message {
+                msg_type: MessageType::MsgHup,
+                ..Default::default()
+            });
         }
     }
 
@@ -158,7 +161,7 @@ impl<L: LogSource> Consensus<L> {
         if kind == VoteKind::Transfer {
             message.context = raft::CAMPAIGN_TRANSFER.into();
         }
-        self.step(message);
+        self.step_raft(message);
     }
 
     pub(super) fn handle_vote_reply(
@@ -173,7 +176,7 @@ impl<L: LogSource> Consensus<L> {
             (MessageType::MsgRequestVoteResponse, StateRole::Candidate, self.raft.term)
         };
         if !is_granted {
-            self.step(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
+            self.step_raft(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
             return;
         }
         // Vote requests wait for the log to be durable, so an earlier grant is malformed.
@@ -181,7 +184,7 @@ impl<L: LogSource> Consensus<L> {
             is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
         if is_solicited && (self.raft.state, sender.term) == (role, term) {
             for voter in self.record_grant(sender) {
-                self.step(voter.create_message(msg_type));
+                self.step_raft(voter.create_message(msg_type));
             }
         }
     }
@@ -190,7 +193,7 @@ impl<L: LogSource> Consensus<L> {
         if self.is_only_voter() && self.leadership.is_none() {
             self.start_campaign();
         } else if self.is_voter() {
-            self.step(sender.create_message(MessageType::MsgTimeoutNow));
+            self.step_raft(sender.create_message(MessageType::MsgTimeoutNow));
         }
     }
 

@@ -41,14 +41,14 @@ impl<L: LogSource> Consensus<L> {
             message.index = previous.index;
             message.log_term = previous.term;
             message.entries = entries.into_iter().map(convert_to_raft).collect();
-            self.step(message);
+            self.step_raft(message);
             self.track_configurations(configurations);
         }
         self.handle_commit(sender, commit_index);
     }
 
     pub(super) fn handle_heartbeat(&mut self, sender: Sender, commit_index: u64, round: u64) {
-        self.step(sender.create_message(MessageType::MsgHeartbeat));
+        self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
         if self.is_current_leader(sender) {
             self.send(sender.member, Body::HeartbeatReply { round });
         }

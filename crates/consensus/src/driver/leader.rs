@@ -148,7 +148,7 @@ impl<L: LogSource> Consensus<L> {
         if let Some(hint) = rejection_hint {
             (message.reject, message.reject_hint, message.log_term) = (true, hint.index, hint.term);
         }
-        self.step(message);
+        self.step_raft(message);
         self.advance_commit_index();
     }
 
@@ -156,7 +156,7 @@ impl<L: LogSource> Consensus<L> {
         let Some(state) = self.register_reply(sender) else { return };
         state.confirmed_round = state.confirmed_round.max(round);
         if std::mem::take(&mut state.may_retransmit) {
-            self.step(sender.create_message(MessageType::MsgHeartbeatResponse));
+            self.step_raft(sender.create_message(MessageType::MsgHeartbeatResponse));
         }
         self.get_progress_mut(sender.member).recent_active = true;
     }

@@ -42,7 +42,7 @@ impl<L: LogSource> Consensus<L> {
     /// Call after the log may have changed, with the configuration entries that it may have gained.
     pub(super) fn track_configurations(&mut self, candidates: Vec<(Position, Configuration)>) {
         let log = &self.raft.raft_log;
-        self.configurations.update(candidates, log.committed, |position| {
+        self.configurations.update_entries(candidates, log.committed, |position| {
             position.index <= log.last_index() && log.match_term(position.index, position.term)
         });
         self.update_electorate();

@@ -10,11 +10,11 @@ impl<L: LogSource> Consensus<L> {
     /// Reports that all write batches up to `number` are durable, and readable from the
     /// [`LogSource`].
     pub fn handle_persisted(&mut self, number: u64) {
-        let Some(durable_index) = self.writes.complete(number) else { return };
+        let Some(durable_index) = self.writes.complete_batches(number) else { return };
         let log = &mut self.raft.raft_log;
         // Entries from `unstable.offset` were replaced after the batch was issued.
         log.persisted = durable_index.min(log.unstable.offset - 1);
-        log.store.evict(log.persisted, self.config.cache_bytes);
+        log.store.evict_entries(log.persisted, self.config.cache_bytes);
         if self.rejoin.is_admitted_by(self.writes.get_durable_state().commit_index) {
             self.rejoin.mark_proven();
         }
@@ -42,7 +42,8 @@ impl<L: LogSource> Consensus<L> {
             || (hard_state.term, hard_state.vote) != (previous.term, previous.vote)
             || hard_state.configuration_index != previous.configuration_index
             || (is_admitted && !self.rejoin.is_admitted_by(previous.commit_index));
-        is_required.then(|| self.writes.issue(hard_state, entries, self.raft.raft_log.last_index()))
+        is_required
+            .then(|| self.writes.issue_batch(hard_state, entries, self.raft.raft_log.last_index()))
     }
 
     pub(super) fn update_marker(&mut self) -> Option<Marker> {

@@ -14,7 +14,7 @@ impl Default for Presence {
 }
 
 impl Presence {
-    pub fn record(&mut self, sender: Sender, tick: u64) {
+    pub fn record_message(&mut self, sender: Sender, tick: u64) {
         self.0[usize::from(sender.member)] = Some((sender, tick));
     }
 

@@ -52,7 +52,7 @@ impl ReadRounds {
         self.round
     }
 
-    fn enqueue(&mut self, member: u8, request: Request) {
+    fn enqueue_request(&mut self, member: u8, request: Request) {
         let is_superseded = self.queued.get(&member).is_some_and(|queued| {
             queued.incarnation == request.incarnation && queued.read_id > request.read_id
         });
@@ -73,7 +73,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn handle_read_request(&mut self, sender: Sender, read_id: u64) {
         if let Some(leadership) = &mut self.leadership {
             let request = Request { incarnation: sender.incarnation, read_id };
-            leadership.reads.enqueue(sender.member, request);
+            leadership.reads.enqueue_request(sender.member, request);
         }
     }
 
@@ -108,7 +108,7 @@ impl<L: LogSource> Consensus<L> {
         self.reader.inflight = Some(InflightRequest { read_id, term, retry_tick });
         if let Some(leadership) = &mut self.leadership {
             let incarnation = self.rejoin.get_incarnation();
-            leadership.reads.enqueue(leader, Request { incarnation, read_id });
+            leadership.reads.enqueue_request(leader, Request { incarnation, read_id });
         } else {
             self.send(leader, Body::ReadRequest { read_id });
         }

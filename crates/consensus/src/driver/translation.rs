@@ -26,7 +26,7 @@ impl Sender {
 }
 
 impl<L: LogSource> Consensus<L> {
-    pub(super) fn step(&mut self, message: eraftpb::Message) {
+    pub(super) fn step_raft(&mut self, message: eraftpb::Message) {
         self.run_raft(|raft| raft.step(message).expect("only proposals can be refused"));
     }
 

@@ -248,7 +248,7 @@ impl Cluster {
         process.next_read_id += 1;
     }
 
-    pub fn deliver(&mut self, Packet { from, to, message }: Packet) {
+    pub fn deliver_packet(&mut self, Packet { from, to, message }: Packet) {
         if let Some(Member { process: Some(process), .. }) = self.members.get_mut(usize::from(to)) {
             process.consensus.handle_message(from, message);
         }
@@ -258,7 +258,7 @@ impl Cluster {
         self.step_count += 1;
         for packet in self.network.remove(&self.step_count).unwrap_or_default() {
             if !self.cut_links.contains(&(packet.from, packet.to)) {
-                self.deliver(packet);
+                self.deliver_packet(packet);
             }
         }
         for member in self.list_running() {
@@ -401,11 +401,11 @@ impl Cluster {
             self.checker.check_applied(entry);
         }
         for (to, message) in output.messages {
-            self.transmit(Packet { from, to, message });
+            self.transmit_packet(Packet { from, to, message });
         }
     }
 
-    fn transmit(&mut self, packet: Packet) {
+    fn transmit_packet(&mut self, packet: Packet) {
         (self.step_count, packet.from, packet.to, &packet.message).hash(&mut self.trace);
         if let Some(capture) = &mut self.capture {
             capture.push(packet.clone());

@@ -76,7 +76,7 @@ fn corrupted_messages_cause_no_panic() {
             packet.message = serde_json::from_value(value).unwrap();
             packet.from = *[packet.from, 0, 1, 2, 3, 255].choose(&mut cluster.random).unwrap();
             cluster.get_process(packet.to).consensus.handle_disconnect(packet.from);
-            cluster.deliver(packet);
+            cluster.deliver_packet(packet);
             cluster.capture = Some(packets);
             if cluster.random.random_bool(0.7) {
                 cluster.run_step();

@@ -41,7 +41,7 @@ fn replayed_messages_do_not_grant_a_read_on_a_deposed_leader_or_its_follower() {
     }
     for packet in captured {
         cluster.run_step();
-        cluster.deliver(packet);
+        cluster.deliver_packet(packet);
     }
     cluster.run_ticks(100);
     assert_eq!(readers.map(|reader| cluster.get_process(reader).pending_reads.len()), [2, 2]);

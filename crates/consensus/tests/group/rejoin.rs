@@ -180,7 +180,7 @@ fn votes_for_an_earlier_incarnation_do_not_elect_a_restored_member() {
     cluster.start_members(&[leader]);
     cluster.run_ticks(60);
     for packet in cluster.capture.take().unwrap().into_iter().filter(|it| it.to == leader) {
-        cluster.deliver(packet);
+        cluster.deliver_packet(packet);
         cluster.run_step();
         assert!(!cluster.get_status(leader).is_leader);
     }

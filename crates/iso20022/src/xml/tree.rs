@@ -50,7 +50,7 @@ impl Element {
     }
 
     /// Follows `path`, whose steps are separated by `/` and must each match at most one element.
-    pub fn find(&self, path: &str) -> Result<Option<&Self>, StatusReason> {
+    pub fn find_element(&self, path: &str) -> Result<Option<&Self>, StatusReason> {
         let mut element = self;
         for name in path.split('/') {
             let mut matches = element.list_children(name);
@@ -64,14 +64,14 @@ impl Element {
         Ok(Some(element))
     }
 
-    /// Like [`Self::find`], for a mandatory element.
-    pub fn require(&self, path: &str) -> Result<&Self, StatusReason> {
-        self.find(path)?.ok_or_else(|| self.describe_absence(path))
+    /// Like [`Self::find_element`], for a mandatory element.
+    pub fn require_element(&self, path: &str) -> Result<&Self, StatusReason> {
+        self.find_element(path)?.ok_or_else(|| self.describe_absence(path))
     }
 
     /// Returns the text at `path`. An empty element counts as absent.
     pub fn find_text(&self, path: &str) -> Result<Option<&str>, StatusReason> {
-        let text = self.find(path)?.map(Self::get_value).transpose()?;
+        let text = self.find_element(path)?.map(Self::get_value).transpose()?;
         Ok(text.filter(|text| !text.is_empty()))
     }
 

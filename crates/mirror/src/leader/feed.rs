@@ -105,7 +105,7 @@ impl Feed {
             }
             self.sent_deltas.insert(holder, (height, context.now_ms));
             cached = cached.filter(|delta| delta.since_height == height).or_else(|| {
-                (context.buffers[origin.index()].coalesce(height, head.accounts_height))
+                (context.buffers[origin.index()].coalesce_chain(height, head.accounts_height))
                     .inspect_err(|error| tracing::warn!(%error, %origin, "cannot coalesce changes"))
                     .ok()?
             });

@@ -89,7 +89,7 @@ impl Store {
     }
 
     /// Returns whether `disk` has the files of a store.
-    pub fn exists(disk: &dyn Disk) -> io::Result<bool> {
+    pub fn has_files(disk: &dyn Disk) -> io::Result<bool> {
         Ok(disk.list()?.iter().any(|name| name.starts_with(FILE_PREFIX)))
     }
 

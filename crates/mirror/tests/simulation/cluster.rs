@@ -260,7 +260,7 @@ impl Cluster {
         self.now_ms += TICK_MS;
         while let Some(entry) = self.deliveries.first_entry().filter(|e| e.key().0 <= self.now_ms) {
             let (region, delivery) = entry.remove();
-            self.deliver(region, delivery);
+            self.deliver_event(region, delivery);
         }
         if self.now_ms.is_multiple_of(CHECKPOINT_INTERVAL_MS) {
             self.commit_checkpoint();
@@ -300,7 +300,7 @@ impl Cluster {
         }
         if !state.is_cut_off {
             let head = state.model.create_head(self.now_ms);
-            self.schedule(ONE_WAY_DELAY_MS + TICK_MS, region, Delivery::Head(head));
+            self.schedule_event(ONE_WAY_DELAY_MS + TICK_MS, region, Delivery::Head(head));
         }
     }
 
@@ -312,7 +312,7 @@ impl Cluster {
         for region in 0..self.regions.len() {
             if !self.regions[region].is_cut_off {
                 let delivery = Delivery::Checkpoint(checkpoint.clone());
-                self.schedule(2 * ONE_WAY_DELAY_MS, region, delivery);
+                self.schedule_event(2 * ONE_WAY_DELAY_MS, region, delivery);
             }
         }
         self.checkpoints.push(checkpoint);
@@ -348,7 +348,7 @@ impl Cluster {
                 }
             }
             MirrorOutput::Propose(Control::SetReadableCheckpoint(number)) => {
-                self.schedule(TICK_MS, region, Delivery::Readable(number));
+                self.schedule_event(TICK_MS, region, Delivery::Readable(number));
             }
             MirrorOutput::Propose(control) => panic!("unexpected proposal {control:?}"),
             MirrorOutput::RequestScan { since_height } => {
@@ -360,20 +360,20 @@ impl Cluster {
 
     fn send(&mut self, delay_ms: u64, region: usize, create_delivery: impl Fn() -> Delivery) {
         if !self.random.random_bool(self.fault_probability) {
-            self.schedule(delay_ms, region, create_delivery());
+            self.schedule_event(delay_ms, region, create_delivery());
         }
         if self.random.random_bool(self.fault_probability) {
             let delay_ms = delay_ms + self.random.random_range(0..3000);
-            self.schedule(delay_ms, region, create_delivery());
+            self.schedule_event(delay_ms, region, create_delivery());
         }
     }
 
-    fn schedule(&mut self, delay_ms: u64, region: usize, delivery: Delivery) {
+    fn schedule_event(&mut self, delay_ms: u64, region: usize, delivery: Delivery) {
         self.sent_count += 1;
         self.deliveries.insert((self.now_ms + delay_ms, self.sent_count), (region, delivery));
     }
 
-    fn deliver(&mut self, region: usize, delivery: Delivery) {
+    fn deliver_event(&mut self, region: usize, delivery: Delivery) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
         match delivery {
             Delivery::FromReplica { from, to, payload } => {

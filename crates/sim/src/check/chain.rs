@@ -131,9 +131,11 @@ impl Checker {
         }
         for command in &block.commands {
             match command {
-                Command::DeliverHolds(peer, holds) => self.decide(*peer, holds, &mut events)?,
+                Command::DeliverHolds(peer, holds) => {
+                    self.deliver_holds(*peer, holds, &mut events)?
+                }
                 Command::DeliverOutcomes(peer, outcomes) => {
-                    self.resolve(*peer, outcomes, &mut events)?;
+                    self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
                 Command::Control(control) => {
                     self.apply_control(region, control)?;

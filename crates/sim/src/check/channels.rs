@@ -97,7 +97,7 @@ impl Checker {
     }
 
     /// Credits or refuses the holds of `parcel`, if it starts at the cursor.
-    pub(super) fn decide(
+    pub(super) fn deliver_holds(
         &mut self,
         source: RegionId,
         parcel: &HoldParcel,
@@ -126,7 +126,7 @@ impl Checker {
     }
 
     /// Releases or refunds the holds of `parcel`, if it starts at the cursor.
-    pub(super) fn resolve(
+    pub(super) fn deliver_outcomes(
         &mut self,
         destination: RegionId,
         parcel: &OutcomeParcel,

@@ -7,7 +7,7 @@ use zledger_types::*;
 
 use crate::region::*;
 
-fn pay(region: &mut TestRegion, payer_number: u64, payee: AccountId, amount: u64) {
+fn send_payment(region: &mut TestRegion, payer_number: u64, payee: AccountId, amount: u64) {
     region.submit(Request::Transfer(create_transfer(create_id(A, payer_number), payee, amount)));
 }
 
@@ -19,7 +19,7 @@ fn load_chunks(base: Vec<Vec<u8>>, delta: Option<Vec<Vec<u8>>>) -> io::Result<Le
 #[test]
 fn loaded_snapshot_continues_with_the_same_heads() {
     let (mut a, mut b) = (TestRegion::new(A, &[1000; 20_000]), TestRegion::new(B, &[0]));
-    (0..600).for_each(|number| pay(&mut a, number * 31, create_id(B, number % 2), 7));
+    (0..600).for_each(|number| send_payment(&mut a, number * 31, create_id(B, number % 2), 7));
     b.receive(&mut a, Stream::Holds);
     let (snapshot, outbox) = (a.ledger.create_snapshot(), a.outbox.clone());
     let head = b.seal();
@@ -29,7 +29,7 @@ fn loaded_snapshot_continues_with_the_same_heads() {
         b.list_deliveries(A, Stream::Outcomes)
             .into_iter()
             .for_each(|command| _ = region.apply(command));
-        pay(region, 19_999, create_id(A, 0), 1000);
+        send_payment(region, 19_999, create_id(A, 0), 1000);
         (region.seal(), region.get_balance(0), region.get_balance(31))
     };
     let expected = finish(&mut a);
@@ -56,10 +56,11 @@ fn base_and_delta_load_the_same_state_as_a_new_base() {
     let mut region = TestRegion::new(A, &vec![1000; 147_400]);
     let base_height = region.seal().head.height();
     let base = region.ledger.create_snapshot().encode_chunks(0);
-    (0..1000).for_each(|number| pay(&mut region, number * 97, create_id(A, number % 3), 5));
+    (0..1000)
+        .for_each(|number| send_payment(&mut region, number * 97, create_id(A, number % 3), 5));
     for number in 200_000..200_100 {
         region.submit(Request::OpenAccount(create_id(A, number), get_euro()));
-        pay(&mut region, 0, create_id(A, number), 1);
+        send_payment(&mut region, 0, create_id(A, number), 1);
     }
     region.seal();
     let snapshot = region.ledger.create_snapshot();
@@ -87,10 +88,10 @@ fn base_and_delta_load_the_same_state_as_a_new_base() {
 fn seals_and_scans_list_each_changed_account_once() {
     let mut region = TestRegion::new(A, &[10, 10, 10]);
     let height = region.seal().head.height();
-    (0..2).for_each(|_| pay(&mut region, 0, create_id(A, 2), 1));
+    (0..2).for_each(|_| send_payment(&mut region, 0, create_id(A, 2), 1));
     let seal = region.execute(Block { is_sealed: true, ..Block::default() }).seal.unwrap();
     let scan = region.ledger.freeze_accounts().into_changed_since(height);
-    pay(&mut region, 0, create_id(A, 1), 5);
+    send_payment(&mut region, 0, create_id(A, 1), 5);
     let balances: Vec<_> = scan.map(|account| (account.id.number(), account.available)).collect();
     assert_eq!(balances, [(0, 8), (2, 12)]);
     assert_eq!((seal.changes.previous_height, seal.changes.accounts.len()), (height, 2));
