@@ -52,11 +52,7 @@ pub fn read_text(path: &Path, label: &str) -> Result<String> {
 
 impl<'a, const N: usize> Table<'a, N> {
     /// Finds the header that has every required one of `columns`.
-    pub fn find_header(
-        text: &'a str,
-        columns: &[Column; N],
-        ignored_names: &[String],
-    ) -> Result<Self> {
+    pub fn locate(text: &'a str, columns: &[Column; N], ignored_names: &[String]) -> Result<Self> {
         let text = text.trim_start_matches('\u{feff}');
         let declared = find_declared_delimiter(text);
         let delimiters = declared.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
@@ -248,7 +244,7 @@ mod tests {
 
     fn read_rows(text: &str) -> Result<Vec<String>> {
         let mut rows = Vec::new();
-        Table::find_header(text, &COLUMNS, &["Note".to_owned()])?.visit_rows(|line, cells| {
+        Table::locate(text, &COLUMNS, &["Note".to_owned()])?.visit_rows(|line, cells| {
             rows.push(format!("{line} {}", cells.join("/")));
             Ok(())
         })?;
