@@ -26,6 +26,11 @@ Heads are recorded about once a second, so an online backup of a connected regio
 check that always fails would only train operators to override it. `create --from-disk` exists for that
 reason: one surviving disk completes the backup.
 
+The check alone was not enough. In an outage, or with one region, a backup of any age passes it, and
+`restore --whole-region --move-aside` then replaced disks that held the only copy of acknowledged
+transfers, with no consent to that loss. The restore now compares the host's own log with the backup. The
+check cannot, because it runs on a client that sees no disk.
+
 A restored region skips 2^24 terms. Otherwise its new entries could have the height and term of lost
 ones, and both Raft and an incremental backup would take them to be the same.
 

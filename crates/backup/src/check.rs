@@ -33,7 +33,7 @@ const RECORDING_DELAY: Duration = Duration::from_secs(2);
 pub struct CheckOptions {
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
-    /// Whether to clear a backup that contradicts another region's record.
+    /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
     pub accepts_rollback: bool,
 }
 
@@ -78,16 +78,18 @@ pub struct Clearance {
     pub header_hash: Hash,
     /// When the clearance ends.
     pub expires_at: Timestamp,
+    /// See [`CheckOptions::accepts_rollback`].
+    pub accepts_rollback: bool,
     /// By other region. The operator accepted each one that is not `Covered`.
     pub findings: BTreeMap<String, PeerFinding>,
 }
 
 impl Clearance {
-    /// Fails unless `archive`, whose contents are `verification`, has an unexpired clearance.
-    pub(crate) fn require(archive: &Archive, verification: &Verification) -> Result<()> {
+    /// Returns the unexpired clearance of `archive`, whose contents are `verification`.
+    pub(crate) fn load(archive: &Archive, verification: &Verification) -> Result<Self> {
         const REMEDY: &str = "run `zledger backup check`";
-        let Self { header_hash, expires_at, .. } = read_json(&get_clearance_path(archive))
-            .with_context(|| {
+        let clearance @ Self { header_hash, expires_at, .. } =
+            read_json(&get_clearance_path(archive)).with_context(|| {
                 format!("the backup was not checked with the other regions; {REMEDY}")
             })?;
         ensure!(
@@ -98,7 +100,7 @@ impl Clearance {
             Timestamp::now() < expires_at,
             "the backup's check expired at {expires_at:.0}; {REMEDY}"
         );
-        Ok(())
+        Ok(clearance)
     }
 }
 
@@ -136,7 +138,8 @@ pub async fn check_backup(
         format!("the backup of {region} at height {height} must not be restored as a whole region")
     })?;
     let expires_at = Timestamp::now() + CLEARANCE_LIFETIME;
-    let clearance = Clearance { height, header_hash, expires_at, findings };
+    let accepts_rollback = options.accepts_rollback;
+    let clearance = Clearance { height, header_hash, expires_at, accepts_rollback, findings };
     Ok(write_json(&path, &clearance).map(|()| clearance)?)
 }
 

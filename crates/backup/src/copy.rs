@@ -1,5 +1,6 @@
 //! Starts or extends a backup, from a running region or from the disk of a stopped replica.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use zledger_client::Client;
 use zledger_consensus::{Entry, LogSource};
 use zledger_replica::LogPage;
-use zledger_storage::{FileSystemDisk, Log, LogOptions};
+use zledger_storage::{FileSystemDisk, Log, LogOptions, LogReader};
 use zledger_types::encoding::Format;
 
 use crate::archive::decode_head;
@@ -52,9 +53,6 @@ pub async fn copy_from_cluster(
 
 /// Copies the whole log in `data_directory`, whose replica must be stopped. Its last blocks may be
 /// uncommitted. They are included, because the replica may not know that they were acknowledged.
-///
-/// Logs are compared as in an election, by the term of their last entry and only then by length. A
-/// deposed leader's log can be the longest, and still lack what its successor acknowledged.
 pub fn copy_from_disk(
     archive: &mut Archive,
     data_directory: &Path,
@@ -64,17 +62,12 @@ pub fn copy_from_disk(
     let (_, log) = Log::open(Arc::new(disk), LogOptions::default())
         .with_context(|| format!("cannot open the log in {data_directory:?}"))?;
     let last_height = log.get_last_index();
-    let read_entry = |height| match (1..=last_height).contains(&height) {
-        true => log.read_entries(height, height + 1, 0).map(|mut entries| entries.pop()),
-        false => Ok(None),
-    };
     if let Some(last) = archive.read_last_entry()? {
-        let last_term = read_entry(last_height)?.map_or(0, |entry| entry.term);
-        if (last_term, last_height) <= (last.term, last.index) {
+        let Some(last_term) = find_later_end(&log, &last)?.map(|entry| entry.term) else {
             return Ok(());
-        }
+        };
         ensure!(
-            read_entry(last.index)?.as_ref() == Some(&last),
+            read_entry(&log, last.index)?.as_ref() == Some(&last),
             "the replica's log is from term {last_term}, and so more recent than the backup, but \
              lacks the backup's last block, at height {} of term {}; keep this backup, start a new \
              one from this disk in an empty directory, and extend that from every other disk",
@@ -91,6 +84,22 @@ pub fn copy_from_disk(
         report_progress(archive.get_next_height() - 1, last_height);
     }
     archive.flush()
+}
+
+/// Returns the last entry of `log` if that log is more recent than one that ends with `last`.
+///
+/// Logs are compared as in an election, by the term of their last entry and only then by length. A
+/// deposed leader's log can be the longest, and still lack what its successor acknowledged.
+pub(crate) fn find_later_end(log: &LogReader, last: &Entry) -> io::Result<Option<Entry>> {
+    let end = read_entry(log, log.get_last_index())?;
+    Ok(end.filter(|end| (end.term, end.index) > (last.term, last.index)))
+}
+
+fn read_entry(log: &LogReader, height: u64) -> io::Result<Option<Entry>> {
+    match (1..=log.get_last_index()).contains(&height) {
+        true => log.read_entries(height, height + 1, 0).map(|mut entries| entries.pop()),
+        false => Ok(None),
+    }
 }
 
 /// Two Raft logs that share an entry also share all entries before it.

@@ -1,17 +1,19 @@
 //! Writes a replica's data directory from a backup. The replica rebuilds its derived files itself.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_config::{Access, create_directory};
 use zledger_replica::{RestoreScope, restore_directory};
-use zledger_storage::{Disk, FileSystemDisk};
+use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions};
 use zledger_types::{Genesis, Signer};
 
+use crate::copy::find_later_end;
 use crate::{Archive, Clearance, Progress, Verification, verify_backup};
 
 /// Where and how to restore.
@@ -60,8 +62,11 @@ pub fn restore_backup(
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
     let verification = verify_backup(archive, genesis, report_progress)?;
-    if scope == RestoreScope::Region {
-        Clearance::require(archive, &verification)?;
+    if scope == RestoreScope::Region
+        && !Clearance::load(archive, &verification)?.accepts_rollback
+        && !is_empty
+    {
+        require_no_later_blocks(archive, &disk, data_directory)?;
     }
     let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
     if !is_empty {
@@ -74,6 +79,35 @@ pub fn restore_backup(
     restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     Ok(RestoreReport { verification, previous_directory })
+}
+
+/// The other regions know nothing of the blocks after the last head that reached them, which in an
+/// outage can be hours of transfers. A surviving disk may have their only copy.
+fn require_no_later_blocks(
+    archive: &Archive,
+    disk: &Arc<dyn Disk>,
+    data_directory: &Path,
+) -> Result<()> {
+    let last = archive.read_last_entry()?.context("the backup is empty")?;
+    let log = Log::open(disk.clone(), LogOptions::default());
+    match log.and_then(|(_, log)| find_later_end(&log, &last)) {
+        Ok(None) => Ok(()),
+        Ok(Some(end)) => bail!(
+            "the log in {data_directory:?} ends at height {} of term {}, after the backup's height \
+             {} of term {}. Start no replica: extend the backup with `zledger backup create \
+             --from-disk`, check it, and restore every host again. To lose those blocks instead, \
+             run `zledger backup check --accept-rollback`",
+            end.index,
+            end.term,
+            last.index,
+            last.term
+        ),
+        // A backup cannot be extended from a corrupt or missing log.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
+            Ok(())
+        }
+        Err(error) => Err(error).context(format!("cannot read the log in {data_directory:?}")),
+    }
 }
 
 fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>> {

@@ -57,8 +57,8 @@ enum Command {
         /// Go on if this region does not answer. If it has seen more, its alarm follows later
         #[arg(long = "skip-region", value_name = "NAME")]
         skipped_regions: Vec<String>,
-        /// Go on although another region has seen more. This loses acknowledged transfers, and
-        /// raises an alarm that stops the region's channels
+        /// Go on although another region has seen more, or a data directory has more. This loses
+        /// acknowledged transfers. In the first case, an alarm stops the region's channels
         #[arg(long)]
         accept_rollback: bool,
     },

@@ -173,6 +173,35 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     cluster.check_invariants().await;
 }
 
+/// No other region has seen the last transfer, so the check passes.
+#[tokio::test]
+async fn region_restore_does_not_replace_a_more_recent_disk() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup check backup").await;
+    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
+    let refusal = cluster.run_failing(&restore).await;
+    assert!(refusal.contains("after the backup's height"), "{refusal}");
+
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&restore).await;
+
+    // A directory without a readable log has nothing to extend the backup with.
+    let data_directory = cluster.controller.get_directory().join("replicas/sg-0/data");
+    for entry in fs::read_dir(data_directory).unwrap().map(Result::unwrap) {
+        fs::write(entry.path(), [0xff; 4096]).unwrap();
+    }
+    cluster.run_json(&restore).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
+}
+
 #[tokio::test]
 async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
     let cluster = TestCluster::start(&["sg"], 1).await;
@@ -188,7 +217,7 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json("backup check backup --accept-rollback").await;
     cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
     cluster.restart_replicas(&replicas).await;
     for amount in [3, 4] {
