@@ -26,12 +26,27 @@ add a lock to the hot path, and a follower's copy could refuse a bank that was j
 are never removed, so a replica caches the added ones, and reads the directory linearizably only
 before it refuses a bank. A founding bank is checked against the trust root, as before.
 
+## Who changes the directory
+
+At first the operator did, who must not be able to move money. Mapping one branch BIC to another bank
+was enough to take its payments, and removing a BIC passes them to the head office or the next agent.
+
+| Sender | Verdict |
+|---|---|
+| The bank concerned | It could claim another bank's BIC |
+| The operator proposes, and the bank accepts | An operator and any one bank could still do that, and each region would need pending state |
+| The treasury | Chosen. It gains no power, since it redeems from and issues to any account, and no format changes |
+
 ## Recognizing a resend
 
 The ledger compares a resend with the recorded transfer. After a change of the directory the same
 message yields another transfer, so the ledger reports a conflict. The gateway then reads the
 original and compares a digest of the message's content, which is kept in `reference`. The digest
 also makes a changed beneficiary a conflict, although both messages yield the same accounts.
+
+The digest first omitted the settlement date, which a gateway may renew in a resend. But a bank that
+uses one `TxId` again on another day then got `ACSC` for a payment that moved nothing. The date now
+counts unless the payment has a UETR, the only id that is unique forever.
 
 A new field in `Transfer` would have been tidier, but every transfer of a drain would carry it, and
 four decoders would change.

@@ -61,7 +61,7 @@ class Cluster:
         return await self._require_success("dev", name, "--dir", str(self.directory), *arguments)
 
     async def administer(self, *arguments: str) -> None:
-        """Run `zledger admin ARGUMENTS` as the operator."""
+        """Run `zledger admin ARGUMENTS` with its default credential."""
         options = f"--cluster={self.directory}", f"--timeout={COMMAND_TIMEOUT_SECONDS // 2}"
         await self._require_success("admin", *arguments, *options)
 

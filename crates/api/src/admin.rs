@@ -59,7 +59,8 @@ pub enum AdminAction {
         /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
         credential: String,
     },
-    /// Changes the bank directory, in all of these ways or in none.
+    /// Changes the bank directory, in all of these ways or in none. Every change but `add_bank`
+    /// needs the treasury's credential.
     ChangeDirectory {
         /// The changes, in order.
         #[schema(min_items = 1)]

@@ -72,3 +72,10 @@ pub enum DirectoryChange {
         currency: Currency,
     },
 }
+
+impl DirectoryChange {
+    /// Returns whether the change can alter the accounts of a payment, and so needs the treasury.
+    pub fn affects_routing(&self) -> bool {
+        !matches!(self, Self::AddBank { .. })
+    }
+}

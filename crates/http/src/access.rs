@@ -1,6 +1,6 @@
 //! What each role may do.
 
-use zledger_api::{Problem, ProblemCode};
+use zledger_api::{self as api, Problem, ProblemCode};
 use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
 
 use crate::error::{Error, Result};
@@ -17,8 +17,26 @@ pub(crate) enum Operation {
     ReadActivity,
     ExportBlocks,
     Administer,
+    AddBank,
+    ChangeRouting,
     BackUp,
     ReadSettings,
+}
+
+impl Operation {
+    /// Whoever chooses the account that a BIC stands for can take the payments to it. That is the
+    /// treasury, which can already redeem from any account and issue to any other.
+    pub fn classify_action(action: &api::AdminAction) -> Self {
+        match action {
+            api::AdminAction::ChangeDirectory { changes } => {
+                match changes.iter().any(api::DirectoryChange::affects_routing) {
+                    true => Self::ChangeRouting,
+                    false => Self::AddBank,
+                }
+            }
+            _ => Self::Administer,
+        }
+    }
 }
 
 /// Checks the role alone. A bank is further limited by [`can_access_account`] and
@@ -43,6 +61,13 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             "only a bank, the operator or the auditor may read a feed or a statement",
         ),
         Operation::Administer => (principal == Operator, "only the operator may administer"),
+        Operation::AddBank => (
+            matches!(principal, Operator | Treasury),
+            "only the operator or the treasury may send an administration command",
+        ),
+        Operation::ChangeRouting => {
+            (principal == Treasury, "only the treasury may change a BIC or a settlement account")
+        }
         Operation::BackUp => (principal == Operator, "only the operator may back up a region"),
         Operation::ReadSettings => (
             matches!(principal, Operator | Auditor),

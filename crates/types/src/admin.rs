@@ -19,7 +19,7 @@ use crate::{
 pub struct AdminRequest {
     /// Chosen by the operator. The same id may be used in every region.
     pub id: TransferId,
-    /// The credential that sent the first attempt.
+    /// The credential that sent the first attempt. It is the treasury's for a change of routing.
     pub operator: CredentialId,
     /// The change.
     pub action: AdminAction,

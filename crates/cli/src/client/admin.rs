@@ -56,7 +56,11 @@ enum Command {
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { command, regions, id, options } = arguments;
     run_to_completion(async {
-        let connect = || Administrator::connect(&options, regions, id);
+        let credential = match &command {
+            Command::Bank(command) if command.affects_routing() => "treasury",
+            _ => "operator",
+        };
+        let connect = || Administrator::connect(&options, credential, regions, id);
         match command {
             Command::Show => show::run(&connect()?).await,
             Command::Bank(command) => bank::run(&connect()?, command).await,

@@ -112,6 +112,34 @@ async fn bank_cannot_debit_or_learn_about_another_bank() {
 }
 
 #[tokio::test]
+async fn only_the_treasury_decides_where_a_payment_goes() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("sg:2:2", 0).await;
+    let get_directory = async || cluster.get_client("auditor").get_directory("sg").await.unwrap();
+    cluster.run_text("admin bank add 900 --home sg").await;
+    let directory = get_directory().await;
+    for change in [
+        "set 2 --remove-bic BBBBSGSG",
+        "set 3 --bic BBBBSGSG001",
+        "set 2 --settlement-account JPY=sg:2:2",
+        "set 2 --remove-settlement-account JPY",
+        "add 901 --home sg --bic BBBBSGSG001",
+    ] {
+        for credential in ["operator", "auditor", "bank-2", "bank-3"] {
+            let command = format!("admin bank {change} --credential {credential}");
+            let output = cluster.run_failing(&command).await;
+            assert!(output.contains("HTTP 403"), "{command}: {output}");
+        }
+    }
+    assert_eq!(get_directory().await, directory);
+    let payment = Payment::new(BICS[0], "BBBBSGSG001", 10);
+    assert_eq!(cluster.send_payments(&[&payment]).await, ["ACSC"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1010, 0));
+    let output = cluster.run_failing("admin drain pause --credential treasury").await;
+    assert!(output.contains("only the operator may administer"), "{output}");
+}
+
+#[tokio::test]
 async fn refused_documents_change_nothing_and_the_largest_message_settles() {
     let cluster = start_cluster(1).await;
     let (client, payment) = (cluster.get_client("bank-1"), Payment::new(BICS[0], BICS[1], 1));

@@ -15,7 +15,10 @@ use crate::{
     render::encode_json,
 };
 
-/// Records an operator's command in this region's chain, with the operator's credential id.
+/// Records a command in this region's chain, with the sender's credential id.
+///
+/// Only the treasury may change BICs and settlement accounts, and it may add banks too. Every other
+/// command is the operator's.
 #[utoipa::path(
     post, path = "/v1/admin/commands", request_body = api::AdminRequest,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
@@ -27,8 +30,10 @@ pub(crate) async fn send_command<B: Backend>(
     _: Query,
     body: Bytes,
 ) -> Result<Response> {
-    check_role(principal, Operation::Administer)?;
+    // A role that may not add a bank may send no command, whatever its body.
+    check_role(principal, Operation::AddBank)?;
     let api::AdminRequest { id, action } = decode_json(&body)?;
+    check_role(principal, Operation::classify_action(&action))?;
     let action = service.create_validator(principal).validate_action(action)?;
     let operator = identity.credential;
     // The first operator, or the successor of a lost one, has nobody else to record it.

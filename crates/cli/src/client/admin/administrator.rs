@@ -37,9 +37,14 @@ struct CommandReport<'a> {
 }
 
 impl Administrator {
-    /// Selects all regions if `regions` is empty.
-    pub fn connect(options: &Options, mut regions: Vec<String>, id: Option<Uuid>) -> Result<Self> {
-        let session = options.open_session("operator")?;
+    /// Selects all regions if `regions` is empty. `--credential` overrides `default_credential`.
+    pub fn connect(
+        options: &Options,
+        default_credential: &str,
+        mut regions: Vec<String>,
+        id: Option<Uuid>,
+    ) -> Result<Self> {
+        let session = options.open_session(default_credential)?;
         let names: Vec<_> = session.cluster.regions.keys().cloned().collect();
         if let Some(unknown) = regions.iter().find(|region| !names.contains(region)) {
             bail!("unknown region {unknown:?}, expected one of {names:?}");

@@ -11,7 +11,8 @@ use crate::client::output::{format_table, print_document};
 pub enum Command {
     /// List each region's banks with their BICs and settlement accounts
     List,
-    /// Admit a new bank, which also needs a credential
+    /// Admit a new bank, which also needs a credential. Only the treasury may give it BICs and
+    /// settlement accounts
     Add {
         #[command(flatten)]
         entries: Entries,
@@ -19,7 +20,7 @@ pub enum Command {
         #[arg(long, value_name = "REGION")]
         home: String,
     },
-    /// Change a bank's BICs and settlement accounts
+    /// Change a bank's BICs and settlement accounts, as the treasury
     Set {
         #[command(flatten)]
         entries: Entries,
@@ -43,6 +44,19 @@ pub struct Entries {
     #[arg(long = "settlement-account", value_name = "CURRENCY=ACCOUNT")]
     #[arg(value_parser = parse_settlement_account)]
     settlement_accounts: Vec<(Currency, AccountId)>,
+}
+
+impl Command {
+    /// Returns whether the command needs the treasury's credential.
+    pub fn affects_routing(&self) -> bool {
+        match self {
+            Self::List => false,
+            Self::Add { entries: Entries { identifiers, settlement_accounts, .. }, .. } => {
+                !identifiers.is_empty() || !settlement_accounts.is_empty()
+            }
+            Self::Set { .. } => true,
+        }
+    }
 }
 
 pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
