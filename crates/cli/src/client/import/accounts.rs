@@ -30,7 +30,7 @@ pub struct Arguments {
 
 pub(in crate::client) async fn run(options: &Options, Arguments { file }: Arguments) -> Result<()> {
     let rows = file.load_rows(&load_genesis(options)?, |text, genesis| {
-        parse_rows(&Table::find_header(text, &COLUMNS, &file.ignore_column)?, genesis)
+        parse_rows(&Table::locate(text, &COLUMNS, &file.ignore_column)?, genesis)
     })?;
     let sender = Sender::new(options, &rows)?;
     let reporter = Reporter::open(&file, options.json)?;

@@ -57,7 +57,7 @@ pub struct Arguments {
 pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> Result<()> {
     let (file, genesis, mut has_ids) = (&arguments.file, load_genesis(options)?, false);
     let rows = file.load_rows(&genesis, |text, genesis| {
-        let table = Table::find_header(text, &COLUMNS, &file.ignore_column)?;
+        let table = Table::locate(text, &COLUMNS, &file.ignore_column)?;
         has_ids = table.has_column(ID_COLUMN_INDEX);
         parse_rows(&table, genesis, &arguments)
     })?;
