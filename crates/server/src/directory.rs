@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use zledger_config::ServerConfig;
+use zledger_config::{Access, ServerConfig, create_directory};
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, FileSystemDisk};
 
@@ -16,7 +16,7 @@ use crate::load_identity;
 pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Result<()> {
     let (_, signer) = load_identity(config)?;
     let directory = &config.data_directory;
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    create_directory(directory, Access::Public).context("cannot create data_directory")?;
     zledger_replica::format_directory(&open_disk(config)?, &signer, origin, rand::random())
         .with_context(|| format!("cannot format {directory:?}"))?;
     restrict_directory(directory)

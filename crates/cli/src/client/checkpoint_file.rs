@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use zledger_config::{Access, load_trust_root, write_file};
+use zledger_config::{Access, create_directory, load_trust_root, write_file};
 
 use super::Session;
 
@@ -50,7 +50,7 @@ impl CheckpointFile {
     }
 
     fn lock_directory(&self) -> io::Result<File> {
-        fs::create_dir_all(&self.directory)?;
+        create_directory(&self.directory, Access::Public).map_err(io::Error::other)?;
         let directory = File::open(&self.directory)?;
         directory.lock()?;
         Ok(directory)

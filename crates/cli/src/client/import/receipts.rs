@@ -6,7 +6,7 @@
 use std::{
     fs::{File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -18,8 +18,12 @@ const MAX_LINE_BYTES: u64 = 64 << 20;
 pub struct ReceiptFile(File);
 
 impl ReceiptFile {
+    /// Opens the file, or creates it durably and readable only by its owner.
     pub fn open(path: &Path) -> io::Result<Self> {
-        OpenOptions::new().create(true).read(true).append(true).open(path).map(Self)
+        let file =
+            OpenOptions::new().create(true).mode(0o600).read(true).append(true).open(path)?;
+        File::open(path.canonicalize()?.with_file_name(""))?.sync_all()?;
+        Ok(Self(file))
     }
 
     /// Returns once `reply` is durable. The lock is the one that the Python SDK takes.
@@ -52,7 +56,16 @@ impl ReceiptFile {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
+
+    #[test]
+    fn only_the_owner_can_read_a_new_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = ReceiptFile::open(&directory.path().join("receipts.jsonl")).unwrap();
+        assert_eq!(file.0.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
 
     #[test]
     fn only_a_truncated_last_line_is_removed() {
