@@ -14,6 +14,7 @@
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
+mod damaged_stream;
 mod layout;
 mod preallocator;
 mod reader;
