@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use zledger_consensus::{Consensus, DiskOrigin, LogSource, Recovered, RejoinConfig, Trust};
 use zledger_state::Ledger;
-use zledger_storage::{Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage};
+use zledger_storage::{
+    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
+    is_unfinished_snapshot_name,
+};
 use zledger_types::Quarantine;
 use zledger_types::encoding::Format;
 
@@ -111,7 +114,7 @@ fn open_state(
     origin: DiskOrigin,
 ) -> io::Result<StoredState> {
     // An unfinished snapshot is useless, and may be what filled the disk.
-    remove_files(&*disk, |name| name == "snapshot.tmp")?;
+    remove_files(&*disk, is_unfinished_snapshot_name)?;
     let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
     let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
         load_derived(config, &disk, &log)?;
@@ -181,7 +184,7 @@ fn load_derived(
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update(|identity| identity.needs_rebuild = true)?;
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || name.starts_with("snapshot"))?;
+    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
     disk.sync_directory()?;
     health.update(|identity| identity.needs_rebuild = false)
 }

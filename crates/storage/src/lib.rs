@@ -32,4 +32,4 @@ pub use log::{
     Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
 };
 pub use scrub::ScrubCursor;
-pub use snapshot::{SnapshotReader, SnapshotWriter};
+pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};

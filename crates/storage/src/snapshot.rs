@@ -20,6 +20,16 @@ const PREFIX_SIZE: usize = 4 + CHECKSUM_SIZE;
 /// Bounds the writeback that a log sync on the same device can queue behind.
 const SYNC_INTERVAL_BYTES: usize = 256 << 10;
 
+/// Returns whether `name` is that of a snapshot, finished or not.
+pub fn is_snapshot_name(name: &str) -> bool {
+    name.starts_with(NAME_PREFIX) || is_unfinished_snapshot_name(name)
+}
+
+/// Returns whether `name` is that of the file that a [`SnapshotWriter`] has not published.
+pub fn is_unfinished_snapshot_name(name: &str) -> bool {
+    name == TEMPORARY_NAME
+}
+
 /// Writes one snapshot. A directory has at most one writer at a time.
 #[derive(Debug)]
 pub struct SnapshotWriter {
