@@ -383,3 +383,11 @@ impl Region {
         replica.maintenance.poll(ports).map(drop)
     }
 }
+
+#[track_caller]
+pub fn assert_waiting(region: &mut Region, index: usize, expected_text: &str) {
+    let reason = region.get_status(index).waiting_for.unwrap_or_default();
+    assert!(reason.contains(expected_text), "replica {index} waits for {reason:?}");
+    let result = region.submit(index, vec![build_transfer(0, get_account(0, 2))]);
+    assert!(result.is_err(), "replica {index} answered {result:?}");
+}

@@ -3,8 +3,8 @@
 use zledger_storage::Disk;
 use zledger_types::Request;
 
+use crate::damage::{Damage, damage_file};
 use crate::region::{Region, get_account};
-use crate::{Damage, damage_file};
 
 /// Returns the names of replica 0's snapshots, the base first.
 fn list_snapshots(region: &Region) -> Vec<String> {
