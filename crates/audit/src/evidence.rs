@@ -83,7 +83,7 @@ impl EvidenceDocument {
         Ok(document)
     }
 
-    /// Verifies the evidence, and that the document accuses whom it convicts.
+    /// Verifies the evidence, and that the document names the region at fault.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
         check_field("ledger", &self.ledger, &genesis.id())?;
         add_member_sets(genesis, &self.member_sets)?;
@@ -93,7 +93,7 @@ impl EvidenceDocument {
     }
 }
 
-type Conviction = (RegionId, FindingKind, String);
+type ProvenFault = (RegionId, FindingKind, String);
 
 impl Evidence {
     /// Checks every signature and proof against the trust root, and that they show a fault.
@@ -126,7 +126,7 @@ impl Evidence {
         }
     }
 
-    fn find_fault(&self, genesis: &Genesis) -> Result<Conviction, AuditError> {
+    fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
         match self {
             Self::Rollback { witness, challenge, statement } => {
                 verify_rollback(witness, challenge, statement)
@@ -142,7 +142,7 @@ impl Evidence {
     }
 }
 
-fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<Conviction, AuditError> {
+fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
     alarm.verify(genesis)?;
     let kind = match alarm.kind {
         AlarmKind::Fork => FindingKind::Fork,
@@ -167,7 +167,7 @@ fn verify_rollback(
     witness: &Witness,
     challenge: &Challenge,
     SignedStatement { statement, signature }: &SignedStatement,
-) -> Result<Conviction, AuditError> {
+) -> Result<ProvenFault, AuditError> {
     let is_later = statement.nonce == challenge.compute_hash()
         && challenge.witnesses.contains(&witness.compute_hash());
     require(is_later, "the nonce does not show that the statement is later than the witness")?;
@@ -197,7 +197,7 @@ fn verify_fork(
     witness: &Witness,
     SignedStatement { statement, signature }: &SignedStatement,
     prefix: &PrefixProof,
-) -> Result<Conviction, AuditError> {
+) -> Result<ProvenFault, AuditError> {
     let claimed = witness.get_tree(tree).ok_or(AuditError::NoFault("the witness has no tree"))?;
     let actual = TreeHead { root: prefix.root, ..claimed };
     verify_consistency(&actual, &statement.get_tree(tree), &prefix.hashes)?;
@@ -218,7 +218,7 @@ fn verify_contradiction(
     receipt: &Receipt,
     SignedStatement { statement, signature }: &SignedStatement,
     HeaderProof { header, path }: &HeaderProof,
-) -> Result<Conviction, AuditError> {
+) -> Result<ProvenFault, AuditError> {
     let height = receipt.header.height;
     let index = height.checked_sub(1).ok_or(AuditError::NoFault("the height is 0"))?;
     verify_inclusion(&header.compute_hash(), index, path, &statement.blocks)?;

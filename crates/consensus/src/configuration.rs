@@ -105,13 +105,13 @@ impl Configuration {
 
 /// The members that one member currently counts and talks to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Electorate {
+pub(crate) struct ActiveConfiguration {
     pub latest: Configuration,
     /// The voters before `latest`, until that is known to be committed.
     pub outgoing_voters: Option<MemberMask>,
 }
 
-impl Electorate {
+impl ActiveConfiguration {
     /// Iterates over the sets of voters of which a quorum needs a quorum each.
     pub fn list_groups(&self) -> impl Iterator<Item = MemberMask> + use<> {
         [self.latest.voters].into_iter().chain(self.outgoing_voters)
@@ -182,9 +182,9 @@ impl ConfigurationLog {
 
     /// A leader appends a configuration entry only once the previous one is committed, so only the
     /// last one can be in doubt.
-    pub fn get_electorate(&self, commit_index: u64) -> Electorate {
+    pub fn get_active_configuration(&self, commit_index: u64) -> ActiveConfiguration {
         let ((position, latest), earlier) = self.0.split_last().expect("the first entry stays");
         let previous = earlier.last().filter(|_| position.index > commit_index);
-        Electorate { latest: *latest, outgoing_voters: previous.map(|(_, it)| it.voters) }
+        ActiveConfiguration { latest: *latest, outgoing_voters: previous.map(|(_, it)| it.voters) }
     }
 }

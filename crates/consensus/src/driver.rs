@@ -23,7 +23,7 @@ use self::leader::Leadership;
 use self::presence::Presence;
 use self::read::Reader;
 use self::translation::{convert_from_id, convert_to_id};
-use crate::configuration::{ConfigurationLog, Electorate};
+use crate::configuration::{ActiveConfiguration, ConfigurationLog};
 use crate::message::{Body, Position};
 use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
@@ -41,7 +41,7 @@ pub struct Consensus<L: LogSource> {
     config: Config,
     configurations: ConfigurationLog,
     /// Follows from `configurations` and the commit index.
-    electorate: Electorate,
+    active_configuration: ActiveConfiguration,
     raft: Raft<Store<L>>,
     rejoin: Rejoin,
     writes: Writes,
@@ -79,7 +79,7 @@ impl<L: LogSource> Consensus<L> {
         let configurations = ConfigurationLog::load(config.member_count, &recovered, &log)?;
         let commit_index = recovered.hard_state.commit_index.max(recovered.applied_index);
         let mut consensus = Self {
-            electorate: configurations.get_electorate(commit_index),
+            active_configuration: configurations.get_active_configuration(commit_index),
             configurations,
             rejoin: Rejoin::new(&config, &recovered, &log)?,
             raft: create_raft(&config, &recovered, log)?,
@@ -97,7 +97,7 @@ impl<L: LogSource> Consensus<L> {
             catch_up_bytes_per_tick: DEFAULT_CATCH_UP_BYTES_PER_TICK,
             config,
         };
-        consensus.apply_electorate();
+        consensus.apply_active_configuration();
         consensus.handle_announcement(consensus.config.member, consensus.raft.term);
         if consensus.is_only_voter() {
             consensus.start_campaign();

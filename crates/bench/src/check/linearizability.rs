@@ -45,17 +45,21 @@ pub fn check_linearizability(
     timelines: &[Timelines],
     violations: &mut Violations,
 ) {
-    let mut floors = Floors(vec![vec![0; 1 + 2 * orders.len()]; orders.len()]);
+    let mut lower_bounds = LowerBounds(vec![vec![0; 1 + 2 * orders.len()]; orders.len()]);
     let mut in_flight = BTreeMap::<(Timestamp, usize), (usize, Bounds)>::new();
     let mut recent = vec![VecDeque::<Bounds>::new(); orders.len()];
     for (number, (region, reply)) in list_replies(history, orders).into_iter().enumerate() {
         let (invoked_at, completed_at) = reply.get_interval();
         for (_, (region, seen)) in in_flight.extract_if(..(invoked_at, 0), |_, _| true) {
-            floors.raise_bounds(region, &seen);
+            lower_bounds.raise_bounds(region, &seen);
         }
         let possible_counts = orders.iter().map(|order| order.count_possible(completed_at));
         let mut allowed = Bounds::from_counts(region, possible_counts);
-        allowed.0.iter_mut().zip(&floors.0[region]).for_each(|(bounds, &floor)| bounds.0 = floor);
+        allowed
+            .0
+            .iter_mut()
+            .zip(&lower_bounds.0[region])
+            .for_each(|(bounds, &floor)| bounds.0 = floor);
         allowed.0[APPLIED].0 = allowed.0[APPLIED].0.max(orders[region].count_certain(invoked_at));
 
         let seen = match reply {
@@ -80,9 +84,9 @@ pub fn check_linearizability(
 }
 
 /// By region and cursor, the lowest value that the completed replies allow.
-struct Floors(Vec<Vec<usize>>);
+struct LowerBounds(Vec<Vec<usize>>);
 
-impl Floors {
+impl LowerBounds {
     fn raise_bounds(&mut self, region: usize, seen: &Bounds) {
         let region_count = self.0.len();
         let mut raise = |region: usize, cursor: usize, value: usize| {

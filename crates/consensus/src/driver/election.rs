@@ -133,7 +133,7 @@ impl<L: LogSource> Consensus<L> {
     /// Gives up the lease of `leader`, and schedules this member's turn to campaign.
     pub(super) fn start_failover(&mut self, leader: u8) {
         let Config { member, heartbeat_ticks, election_ticks, .. } = self.config;
-        let voters = self.electorate.get_voters().without(leader).iter();
+        let voters = self.active_configuration.get_voters().without(leader).iter();
         let rank = voters.filter(|voter| voter.wrapping_sub(leader) < member.wrapping_sub(leader));
         let offset_ticks = rank.count() as u32 * FAILOVER_SPACING_TICKS;
         self.raft.leader_id = raft::INVALID_ID;
@@ -223,12 +223,12 @@ impl<L: LogSource> Consensus<L> {
     }
 
     fn is_voter(&self) -> bool {
-        self.electorate.get_voters().contains(self.config.member)
+        self.active_configuration.get_voters().contains(self.config.member)
             && self.is_counted(self.rejoin.get_trust())
     }
 
     /// Returns whether the vote of a member with `trust` can complete a quorum.
     pub(super) fn is_counted(&self, trust: Trust) -> bool {
-        self.electorate.list_groups().any(|voters| self.get_rule(voters).is_voter(trust))
+        self.active_configuration.list_groups().any(|voters| self.get_rule(voters).is_voter(trust))
     }
 }

@@ -60,7 +60,7 @@ impl<L: LogSource> Consensus<L> {
             let (state, log) = (&mut self.following, &mut self.raft.raft_log);
             state.leader_commit_index = state.leader_commit_index.max(commit_index);
             log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
-            self.update_electorate();
+            self.update_active_configuration();
         }
     }
 

@@ -41,13 +41,14 @@ impl<L: LogSource> Consensus<L> {
     /// Steps down in favor of the proven voter with the longest log, which campaigns at once.
     /// Does nothing unless this member is the leader and has sent all entries to such a voter.
     pub fn transfer_leadership(&mut self) {
-        self.transfer_leadership_to(self.electorate.latest.voters);
+        self.transfer_leadership_to(self.active_configuration.latest.voters);
     }
 
     /// Like [`Self::transfer_leadership`], but considers only `candidates`.
     pub fn transfer_leadership_to(&mut self, candidates: MemberMask) {
         self.replicate_entries();
-        let (last_index, voters) = (self.raft.raft_log.last_index(), self.electorate.latest.voters);
+        let (last_index, voters) =
+            (self.raft.raft_log.last_index(), self.active_configuration.latest.voters);
         let eligible = self.list_peers().filter(|&peer| {
             candidates.contains(peer)
                 && voters.contains(peer)
@@ -74,10 +75,10 @@ impl<L: LogSource> Consensus<L> {
     /// the longest durable logs. An unproven follower is never listed, and during a change of the
     /// configuration, none is.
     pub fn list_spare_followers(&self) -> Vec<u8> {
-        if self.electorate.outgoing_voters.is_some() {
+        if self.active_configuration.outgoing_voters.is_some() {
             return Vec::new();
         }
-        let voters = self.electorate.latest.voters;
+        let voters = self.active_configuration.latest.voters;
         let (mut followers, learners): (Vec<_>, Vec<_>) = self
             .list_peers()
             .filter(|&peer| self.is_proven(peer))
@@ -179,7 +180,7 @@ impl<L: LogSource> Consensus<L> {
 
     /// Appends one rejoin entry for the unproven incarnations that have none in this term.
     pub(super) fn admit_unproven_members(&mut self) {
-        let members = self.electorate.get_members();
+        let members = self.active_configuration.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
             Some((self.rejoin.get_incarnation(), self.rejoin.get_trust()));
@@ -208,7 +209,7 @@ impl<L: LogSource> Consensus<L> {
         // Only an entry of the current term commits by counting (section 5.4.2 of the Raft paper).
         if index >= leadership.term_start_index {
             self.raft.raft_log.commit_to(index);
-            self.update_electorate();
+            self.update_active_configuration();
         }
     }
 
@@ -264,7 +265,7 @@ impl<L: LogSource> Consensus<L> {
             }
             self.get_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
         };
-        self.electorate.list_groups().map(find_in_group).min().unwrap_or(0)
+        self.active_configuration.list_groups().map(find_in_group).min().unwrap_or(0)
     }
 
     /// Records the identity in a reply to this leader, and returns the sender's state.

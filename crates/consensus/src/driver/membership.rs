@@ -6,14 +6,14 @@ use raft::{Changer, ProgressTracker, StateRole};
 
 use super::Consensus;
 use super::translation::convert_to_id;
-use crate::configuration::Electorate;
+use crate::configuration::ActiveConfiguration;
 use crate::message::{Body, Position};
 use crate::{Configuration, LogSource, MemberMask, QuorumRule, Tally, Trust};
 
 impl<L: LogSource> Consensus<L> {
     /// Returns the last configuration in the log, which may not be committed.
     pub fn get_configuration(&self) -> Configuration {
-        self.electorate.latest
+        self.active_configuration.latest
     }
 
     /// Returns whether this member is the leader, has committed an entry of its term, and has no
@@ -21,7 +21,7 @@ impl<L: LogSource> Consensus<L> {
     pub fn can_change_configuration(&self) -> bool {
         let commit_index = self.raft.raft_log.committed;
         self.leadership.as_ref().is_some_and(|state| commit_index >= state.term_start_index)
-            && self.electorate.outgoing_voters.is_none()
+            && self.active_configuration.outgoing_voters.is_none()
     }
 
     /// Like [`propose`](Self::propose), but the entry also introduces `configuration`. Returns
@@ -45,22 +45,25 @@ impl<L: LogSource> Consensus<L> {
         self.configurations.update_entries(candidates, log.committed, |position| {
             position.index <= log.last_index() && log.match_term(position.index, position.term)
         });
-        self.update_electorate();
+        self.update_active_configuration();
     }
 
     /// Call after the commit index may have advanced.
-    pub(super) fn update_electorate(&mut self) {
-        let electorate = self.configurations.get_electorate(self.raft.raft_log.committed);
-        if std::mem::replace(&mut self.electorate, electorate) != electorate {
-            self.apply_electorate();
+    pub(super) fn update_active_configuration(&mut self) {
+        let active_configuration =
+            self.configurations.get_active_configuration(self.raft.raft_log.committed);
+        if std::mem::replace(&mut self.active_configuration, active_configuration)
+            != active_configuration
+        {
+            self.apply_active_configuration();
         }
     }
 
     /// Gives raft-rs the same voters, so that it accepts every quorum that the driver does.
-    pub(super) fn apply_electorate(&mut self) {
+    pub(super) fn apply_active_configuration(&mut self) {
         let (member, next_index) = (self.config.member, self.raft.raft_log.last_index());
         let mut tracker = ProgressTracker::new(self.config.max_inflight_messages);
-        configure_tracker(&mut tracker, &self.electorate, member, next_index.max(1))
+        configure_tracker(&mut tracker, &self.active_configuration, member, next_index.max(1))
             .expect("a valid configuration has a voter");
         for (id, progress) in tracker.iter_mut() {
             if let Some(previous) = self.raft.prs().get(*id) {
@@ -90,13 +93,15 @@ impl<L: LogSource> Consensus<L> {
             && self.configurations.find_position(position.index) == position
         {
             self.raft.raft_log.commit_to(position.index);
-            self.update_electorate();
+            self.update_active_configuration();
         }
     }
 
     /// Ends the leadership of a member whose removal is committed.
     pub(super) fn resign_if_removed(&mut self) {
-        if self.leadership.is_some() && !self.electorate.get_voters().contains(self.config.member) {
+        if self.leadership.is_some()
+            && !self.active_configuration.get_voters().contains(self.config.member)
+        {
             self.transfer_leadership();
             self.step_down();
         }
@@ -104,15 +109,15 @@ impl<L: LogSource> Consensus<L> {
 
     /// Returns the indexes of the other members.
     pub(super) fn list_peers(&self) -> impl Iterator<Item = u8> + Clone + use<L> {
-        self.electorate.get_members().without(self.config.member).iter()
+        self.active_configuration.get_members().without(self.config.member).iter()
     }
 
     pub(super) fn is_peer(&self, member: u8) -> bool {
-        member != self.config.member && self.electorate.get_members().contains(member)
+        member != self.config.member && self.active_configuration.get_members().contains(member)
     }
 
     pub(super) fn is_only_voter(&self) -> bool {
-        self.electorate.get_voters().iter().eq([self.config.member])
+        self.active_configuration.get_voters().iter().eq([self.config.member])
     }
 
     pub(super) fn get_rule(&self, voters: MemberMask) -> QuorumRule {
@@ -126,14 +131,14 @@ impl<L: LogSource> Consensus<L> {
             let tally: Tally = voters.iter().filter_map(&get_trust).collect();
             self.get_rule(voters).count_missing(tally)
         };
-        self.electorate.list_groups().map(count_in_group).max().unwrap_or(0)
+        self.active_configuration.list_groups().map(count_in_group).max().unwrap_or(0)
     }
 }
 
 /// `member` itself is at least a learner, because raft-rs assumes that it has a progress.
 fn configure_tracker(
     tracker: &mut ProgressTracker,
-    electorate: &Electorate,
+    active_configuration: &ActiveConfiguration,
     member: u8,
     next_index: u64,
 ) -> raft::Result<()> {
@@ -142,17 +147,18 @@ fn configure_tracker(
         node_id: convert_to_id(member),
         ..Default::default()
     };
-    let voters = electorate.latest.voters;
-    let learners = (electorate.latest.learners.iter().chain([member]))
-        .filter(|&learner| !electorate.get_voters().contains(learner))
+    let voters = active_configuration.latest.voters;
+    let learners = (active_configuration.latest.learners.iter().chain([member]))
+        .filter(|&learner| !active_configuration.get_voters().contains(learner))
         .map(|learner| create_change(learner, ConfChangeType::AddLearnerNode));
     let add_voter = |voter| create_change(voter, ConfChangeType::AddNode);
-    for change in electorate.outgoing_voters.unwrap_or(voters).iter().map(add_voter).chain(learners)
+    for change in
+        active_configuration.outgoing_voters.unwrap_or(voters).iter().map(add_voter).chain(learners)
     {
         let (configuration, changes) = Changer::new(tracker).simple(&[change])?;
         tracker.apply_conf(configuration, changes, next_index);
     }
-    if let Some(outgoing) = electorate.outgoing_voters {
+    if let Some(outgoing) = active_configuration.outgoing_voters {
         let removals = (outgoing.iter().filter(|&voter| !voters.contains(voter)))
             .map(|voter| create_change(voter, ConfChangeType::RemoveNode));
         let changes: Vec<_> = voters.iter().map(add_voter).chain(removals).collect();

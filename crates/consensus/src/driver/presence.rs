@@ -69,7 +69,8 @@ impl<L: LogSource> Consensus<L> {
             Some((sender, _)) if self.is_heard_within(member, max_age_ticks) => Some(sender.trust),
             _ => None,
         };
-        let reachable = self.electorate.get_voters().iter().filter_map(get_trust).collect();
+        let reachable =
+            self.active_configuration.get_voters().iter().filter_map(get_trust).collect();
         match self.count_missing(get_trust) {
             0 => RejoinWait::Election,
             missing_count => RejoinWait::Members { reachable, missing_count },
