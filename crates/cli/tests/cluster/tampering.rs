@@ -283,6 +283,23 @@ async fn rehashed_reorder_is_proven() {
     check_resigned_rewrite("reorder", "sg:1:2", 3).await;
 }
 
+/// The rotation has erased the key that the restored chain lists, so the region signs nothing.
+#[tokio::test]
+async fn restore_to_before_a_key_rotation_is_detected() {
+    let mut fixture = Fixture::start(&REGIONS[..2], 1).await;
+    fixture.save_disks().await;
+    fixture.assert_success("admin rotate-key sg --cluster CLUSTER").await;
+    let height = fixture.send_transfers(&["sg:1:2"]).await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    let key_path = fixture.cluster.controller.get_directory().join("replicas/sg-0/signing.key");
+    wait_until("the old key is erased", async || fs::metadata(&key_path).unwrap().len() == 32)
+        .await;
+
+    fixture.assert_success("dev restore-region --dir CLUSTER sg").await;
+    fixture.wait_for_alarm(&ReplicaName::new("sg", 0), &["rollback"]).await;
+    fixture.assert_finding(WATCH_UNPINNED, &["alarm"]).await;
+}
+
 #[tokio::test]
 async fn restore_below_a_checkpoint_is_proven() {
     let mut fixture = Fixture::start(&REGIONS, 3).await;
