@@ -155,11 +155,18 @@ groups:
           runbook: docs/runbook.md#zledgerstoragedamage
 
       - alert: ZledgerCertificateExpiring
-        expr: zledger_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: zledger_certificate_expiry_timestamp_seconds{certificate=~"replica|authority"} - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
           summary: "The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}"
           runbook: docs/runbook.md#zledgercertificateexpiring
+
+      - alert: ZledgerCredentialExpiring
+        expr: min by (certificate) (zledger_certificate_expiry_timestamp_seconds{certificate!~"replica|authority"}) - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#zledgercredentialexpiring
 
       - alert: ZledgerTamperAlarm
         expr: max by (region) (zledger_alarms) > 0

@@ -197,10 +197,13 @@ tests:
       - { series: 'zledger_storage_damages_total{region="sg",replica="0"}', values: 3x9 4x9 }
       - { series: 'zledger_alarms{region="sg",replica="0"}', values: 0x9 1x9 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="replica"}', values: 2592540x19 }
+      - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="bank"}', values: 2592540x19 }
+      - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="1",certificate="bank"}', values: 2592570x19 }
     alert_rule_test:
       - { eval_time: 9m, alertname: ZledgerStorageDamage }
       - { eval_time: 9m, alertname: ZledgerTamperAlarm }
       - { eval_time: 9m, alertname: ZledgerCertificateExpiring }
+      - { eval_time: 9m, alertname: ZledgerCredentialExpiring }
       - eval_time: 10m
         alertname: ZledgerStorageDamage
         exp_alerts:
@@ -222,3 +225,10 @@ tests:
             exp_annotations:
               summary: The replica certificate of replica 0 of sg expires in 29d 23h 59m 0s
               runbook: docs/runbook.md#zledgercertificateexpiring
+      - eval_time: 10m
+        alertname: ZledgerCredentialExpiring
+        exp_alerts:
+          - exp_labels: { severity: ticket, certificate: bank }
+            exp_annotations:
+              summary: A credential of the role bank expires in 29d 23h 59m 0s
+              runbook: docs/runbook.md#zledgercredentialexpiring

@@ -52,7 +52,8 @@ pub struct Status {
     pub links: BTreeMap<RegionName, Link>,
     /// The condition of the replica's data directory.
     pub storage: Storage,
-    /// When the `replica` and `authority` certificates that the process uses expire.
+    /// When the `replica` and `authority` certificates that the process uses expire, and the first
+    /// unrevoked `bank`, `treasury`, `operator` and `auditor` credential that it knows.
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub certificate_expiries: BTreeMap<String, Timestamp>,

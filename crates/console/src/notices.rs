@@ -95,9 +95,15 @@ fn check_replica(status: &Status, now: Timestamp) -> Vec<Notice> {
         add(Severity::Warning, "ZledgerReplicaLag", format!("{name} lags by {} s.", age_ms / 1000));
     }
     for (certificate, expiry) in &status.certificate_expiries {
-        if expiry.duration_since(now) < MIN_CERTIFICATE_VALIDITY {
+        if expiry.duration_since(now) >= MIN_CERTIFICATE_VALIDITY {
+            continue;
+        }
+        if matches!(certificate.as_str(), "replica" | "authority") {
             let text = format!("{name}: its {certificate} certificate expires at {expiry}.");
             add(Severity::Warning, "ZledgerCertificateExpiring", text);
+        } else {
+            let text = format!("A credential of the role {certificate} expires at {expiry}.");
+            add(Severity::Warning, "ZledgerCredentialExpiring", text);
         }
     }
     notices
@@ -238,6 +244,7 @@ mod tests {
             (vec![("/sg/0/alarms", alarms.clone()), ("/sg/1/alarms", alarms)], "fork of va"),
             (vec![("/va/1/head_age_ms", json!(12_000))], "Replica 1 of va lags by 12 s"),
             (vec![("/va/1/storage/is_low_on_space", json!(true))], "low on disk space"),
+            (vec![("/va/1/certificate_expiries", json!({"bank": expiry}))], "role bank expires at"),
             (vec![("/va/1/certificate_expiries/replica", expiry)], "expires at 1970-01-20"),
             (vec![("/va/0/checkpoint_age_ms", json!(61_000))], "No recent checkpoint in va"),
         ] {

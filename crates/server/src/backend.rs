@@ -29,7 +29,7 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     }
 
     fn get_host_status(&self) -> HostStatus {
-        self.host.get_status()
+        self.host.get_status(&self.service.get_administration().credentials)
     }
 
     fn get_leader(&self) -> Option<u8> {

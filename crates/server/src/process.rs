@@ -162,9 +162,13 @@ impl Process<'_> {
         mut failures: UnboundedReceiver<Failure>,
     ) -> anyhow::Result<Exit> {
         let config = self.config;
+        let credentials = host.credentials.clone();
         let options = ServeOptions {
             tls: config.load_server_tls()?,
-            identify: Arc::new(identify_client),
+            identify: Arc::new(move |certificate| {
+                identify_client(certificate)
+                    .inspect(|identity| credentials.handle_identity(identity))
+            }),
             genesis: self.genesis.clone(),
             api_urls: config.peers.iter().map(|peer| peer.api_url.clone()).collect(),
         };

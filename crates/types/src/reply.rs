@@ -143,7 +143,7 @@ pub struct ReplicaStatus {
 pub struct HostStatus {
     /// On the leader, the regions from which datagrams arrive.
     pub receiving_regions: Vec<RegionId>,
-    /// The name of each certificate in use, and the Unix time in milliseconds at which it expires.
+    /// The name of each certificate or client role, and its earliest expiry in Unix milliseconds.
     pub certificate_expiries: Vec<(&'static str, u64)>,
 }
 

@@ -72,6 +72,27 @@ async fn rotation_keeps_outcomes_and_stops_the_old_credential_in_every_region() 
 }
 
 #[tokio::test]
+async fn status_and_metrics_have_the_expiry_of_initial_and_recorded_credentials() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let client = cluster.get_client("bank-1");
+    let get_expiries = async || client.get_status("sg").await.unwrap().certificate_expiries;
+    let expiries = get_expiries().await;
+    assert!(expiries.contains_key("bank") && !expiries.contains_key("treasury"), "{expiries:?}");
+
+    create_credential(&cluster, "new", "treasury").await;
+    cluster.run_json("admin credential issue new/treasury.pem --holder desk").await;
+    let list = cluster.run_json("admin credential list").await;
+    let expiry = get_expiries().await["treasury"];
+    assert_eq!(list["sg"][0]["expires_at"], expiry.to_string());
+    let metrics = client.send_raw_request("sg", Method::GET, "/metrics", "").await.unwrap();
+    let expected = format!(r#"="treasury",region="sg",replica="0"}} {}"#, expiry.as_second());
+    assert!(String::from_utf8_lossy(&metrics).contains(&expected), "{metrics:?}");
+
+    cluster.run_json("admin credential revoke new/treasury.pem").await;
+    assert!(!get_expiries().await.contains_key("treasury"));
+}
+
+#[tokio::test]
 async fn operator_can_neither_lock_out_the_last_operator_nor_gain_another_role() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     cluster.open_account("sg:1:1", 100).await;
