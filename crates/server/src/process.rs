@@ -190,7 +190,7 @@ impl Process<'_> {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        shut_down(&service, api, config.peers.len() > 1).await;
+        shut_down(&service, api).await;
         Ok(Exit::Signal)
     }
 

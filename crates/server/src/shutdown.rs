@@ -12,8 +12,9 @@ use crate::ports::ServerPorts;
 /// A leader without a current follower has no successor, and stops after this time.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Longer than a request waits for its region. Only streams and long polls are cut off.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The drain lasts this much longer than a request waits for its region, so only streams and long
+/// polls are cut off.
+const DRAIN_MARGIN: Duration = Duration::from_secs(2);
 
 /// The task that serves the API, and the signal that makes it finish its requests and end.
 pub(crate) struct ApiServer {
@@ -23,11 +24,12 @@ pub(crate) struct ApiServer {
 
 /// Hands over the leadership first, so that requests in flight complete at the successor, and their
 /// replies name it.
-pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer, has_peers: bool) {
+pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer) {
     let status = service.get_status();
     tracing::info!(status.leader, "stopping");
     service.begin_shutdown();
-    if has_peers && status.leader == Some(status.replica) {
+    let has_other_voters = status.quorum_size > 1;
+    if has_other_voters && status.leader == Some(status.replica) {
         let handover = async {
             while service.get_leader().is_none_or(|leader| leader == status.replica) {
                 sleep(HANDOVER_POLL_INTERVAL).await;
@@ -39,8 +41,9 @@ pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer, ha
         }
     }
     _ = api.stop.send(());
-    match timeout(DRAIN_TIMEOUT, api.task).await {
+    let drain_timeout = service.get_request_timeout() + DRAIN_MARGIN;
+    match timeout(drain_timeout, api.task).await {
         Ok(_) => tracing::info!("finished all requests"),
-        Err(_) => tracing::warn!(?DRAIN_TIMEOUT, "closing connections that are still in use"),
+        Err(_) => tracing::warn!(?drain_timeout, "closing connections that are still in use"),
     }
 }

@@ -87,8 +87,33 @@ async fn restart_of_all_21_replicas_under_load_fails_no_request_and_loses_nothin
 }
 
 #[tokio::test]
+async fn stopping_leader_of_a_region_that_has_grown_hands_over() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 1, |it| it.topology.spare_count = 1).await;
+    let replicas = cluster.controller.get_status().await.unwrap().replicas;
+    cluster.run_text(&format!("admin add-replica sg {}", replicas[1].url)).await;
+    cluster.run_text("admin transfer-leadership sg 0").await;
+    cluster.controller.apply_action(&replicas[0].name, ReplicaAction::Stop).await.unwrap();
+    assert!(cluster.read_log(&replicas[0].name).contains("handed over the leadership"));
+}
+
+#[tokio::test]
 async fn stopping_replica_answers_a_request_that_is_in_flight() {
-    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    check_reply_during_shutdown(None).await;
+}
+
+/// The request then waits for 6.5 s, which is longer than a default shutdown.
+#[tokio::test]
+async fn stopping_replica_with_a_long_election_timeout_answers_a_request_that_is_in_flight() {
+    check_reply_during_shutdown(Some(1000)).await;
+}
+
+async fn check_reply_during_shutdown(election_timeout_ms: Option<u64>) {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.peer_proxies = true;
+        options.election_timeout_ms = election_timeout_ms;
+    })
+    .await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
     let follower = cluster.list_leader_first("sg").await.pop().unwrap();

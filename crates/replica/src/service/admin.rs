@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use zledger_types::{Administration, RegionSettings, ServiceError};
 
@@ -17,6 +18,11 @@ impl<P: Ports> Service<P> {
     /// Makes the replica hand over the leadership from now on, whenever it has it.
     pub fn begin_shutdown(&self) {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns how long a request waits for a leader and a majority.
+    pub fn get_request_timeout(&self) -> Duration {
+        Duration::from_micros(self.context.settings.get_request_timeout_us())
     }
 
     /// Reads the region's settings, linearizably.
