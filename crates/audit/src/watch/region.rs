@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use zledger_types::{CertifiedHead, SignedStatement};
+use zledger_types::{CertifiedHead, RegionId, SignedStatement};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, Witness};
+use crate::{Cluster, Failure, Witness};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
@@ -31,9 +31,11 @@ impl Observation<'_> {
 
 /// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
 pub(super) async fn observe_region<'a>(
-    replicas: &'a [Remote],
+    cluster: &'a Cluster,
+    region: RegionId,
     witnesses: &[Witness],
 ) -> Result<Observation<'a>, Failure> {
+    let replicas = &cluster.replicas[region.index()];
     let (mut observations, mut last_failure) = (Vec::new(), None);
     for result in join_all(replicas.iter().map(|it| observe_replica(it, witnesses))).await {
         match result {
@@ -50,8 +52,9 @@ pub(super) async fn observe_region<'a>(
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
-                // Retires old keys, and covers the heads in the checkpoints of `statement`.
-                observation.remote.update_member_sets().await?;
+                // Retires old keys, and covers the heads in the checkpoints of `statement`. Its signer
+                // may have stopped or been removed since, and the read is linearizable on any replica.
+                cluster.get_region(region).update_member_sets().await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
                 return Ok(Observation { statement, head, replica_count, ..observation });
             }

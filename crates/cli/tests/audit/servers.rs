@@ -29,6 +29,8 @@ pub struct Served {
     pub alarms: Vec<Arc<Alarm>>,
     /// Without a quorum, a replica signs no statement.
     pub has_quorum: bool,
+    /// Whether the replica refuses reads of the member sets, as it does once it is removed.
+    pub refuses_member_sets: bool,
     /// Every proof is cut to this many hashes.
     pub max_proof_length: usize,
     /// Pages that start above this height fail.
@@ -44,6 +46,7 @@ impl Served {
             chain,
             alarms: Vec::new(),
             has_quorum: true,
+            refuses_member_sets: false,
             max_proof_length,
             max_page_start,
             fixed_nonce: None,
@@ -201,6 +204,9 @@ impl Backend for ChainBackend {
     }
 
     async fn read_membership(&self) -> Answer<Arc<Membership>> {
+        if self.lock_served().refuses_member_sets {
+            return refuse_request();
+        }
         Ok(self.get_membership())
     }
 

@@ -39,6 +39,16 @@ fn repeat_signature(certified: &mut Option<Arc<CertifiedHead>>) {
 }
 
 #[test]
+fn round_completes_if_a_replica_is_removed_after_it_signed() {
+    let servers = start_and_pin(2);
+    servers.serve_chains(&execute_rounds(3));
+    (0..2).for_each(|replica| servers.lock_replica(FRA, replica).refuses_member_sets = true);
+    let report = run_watch(&servers, "").expect_success();
+    assert_eq!(report["regions"]["fra"]["replica_count"], 3, "{report}");
+    assert!(report["regions"]["fra"]["unavailable"].is_null(), "{report}");
+}
+
+#[test]
 fn watchers_with_different_member_sets_prove_a_fork() {
     let (chains, servers) = (execute_rounds(2), start_and_pin(2));
     let chain = &chains[0];
