@@ -61,6 +61,14 @@ Two liveness holes followed, each with a scripted test:
    other could not verify. Such a dependency is now skipped once its region is stopped.
 3. **The simulator's operator left the fault model.** Overlapping removals left one voter, whose disk
    was then restored. It now counts every removal that it has asked for.
+   That fix also kept every region at two voters or more, and kept a damaged disk apart from a power
+   loss. Both were wider than the fault model, which covers one voter without a damaged disk, and both
+   faults at once from four voters up. Each seed now has a minimum of 1 to 4 voters, and the quorum
+   rule decides which faults a set of that size tolerates. Seeds `0..1200` with `--change-members true`
+   passed, with 3,073 commands after both faults and 3,209 to an only voter.
+4. **A watcher reported a serving region as unavailable.** It read the member sets from the replica
+   that had just signed its statement, and retried there after that replica's removal. On two busy
+   cores, 3 of 16 runs of the test that shrinks a region failed. With any replica as the source, 0 of 50.
 
 ## Verification
 

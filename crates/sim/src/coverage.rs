@@ -56,6 +56,8 @@ define_counters! {
     LearnerPromoted: "An added replica became a voter.",
     ReplicaRemoved: "A replica was removed.",
     KeyRotated: "A replica's signing key was replaced.",
+    MemberCommandAfterDamageAndPowerLoss: "The operator's region had yet to recover from both.",
+    MemberCommandToOnlyVoter: "The operator's region had one voter.",
     ForeignMemberSet: "A region recorded another region's member set.",
     LeaderChange: "A region had a new leader.",
     LeaderChangeWithOpenHolds: "It had unresolved holds then.",

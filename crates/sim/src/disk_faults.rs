@@ -40,15 +40,14 @@ impl World {
         };
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
-        if self.scenario.changes_members
-            && self.is_safety_phase()
-            && self.scenario.replica_count > 1
-        {
-            // These are quorums of any two or more voters, whichever set is or comes into effect.
-            let tally: Tally = self.list_replicas(region).map(get_trust).collect();
-            return tally.behind_count == 0
-                || (tally.behind_count <= tolerated_rollbacks.min(1)
-                    && tally.unverified_count == 0);
+        if self.scenario.changes_members && self.is_safety_phase() {
+            // The worst set that may be in effect is the smallest, with the least trusted replicas.
+            let voter_count = self.scenario.min_voter_count;
+            let mut trusts: Vec<_> = self.list_replicas(region).map(get_trust).collect();
+            trusts.sort_unstable();
+            let tally: Tally = trusts.into_iter().take(voter_count.into()).collect();
+            return tally.behind_count <= tolerated_rollbacks
+                && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
         }
         let voters = self.list_voters(region);
         let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use zledger_consensus::Trust;
+use zledger_consensus::{Tally, Trust};
 use zledger_replica::{DiskOrigin, KeyStore};
 use zledger_types::{
     AdminAction, AdminRequest, Endpoints, Enrollment, MAX_REPLICA_COUNT, MemberChange, ReceiptMode,
@@ -14,13 +14,11 @@ use zledger_types::{
 };
 
 use crate::client::{Job, Operation};
+use crate::coverage::Counter;
 use crate::faults::FaultStep;
 use crate::machine::{Address, Machine};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
-
-/// A region stays above one voter, because a group of one cannot detect a rollback.
-const MIN_VOTER_COUNT: usize = 2;
 
 /// A machine's key file, which no disk fault affects.
 #[derive(Clone)]
@@ -66,6 +64,11 @@ impl World {
         let replica = process.replica.service.get_leader();
         let Some(action) = self.draw_member_action(target) else { return };
         tracing::info!(%region, ?action, "administering the members");
+        let tally: Tally = self.list_replicas(region).map(|it| self.machines[it].trust).collect();
+        let has_both_faults = tally.behind_count > 0 && tally.unverified_count > 0;
+        self.coverage.count_if(has_both_faults, Counter::MemberCommandAfterDamageAndPowerLoss);
+        let has_one_voter = self.list_voters(region).len() == 1;
+        self.coverage.count_if(has_one_voter, Counter::MemberCommandToOnlyVoter);
         let id = TransferId(self.random.draw_bytes());
         let request = AdminRequest { id, operator: Default::default(), action };
         let requests = vec![Request::Administer(Box::new(request))];
@@ -89,11 +92,10 @@ impl World {
         let is_staying =
             |voter: &Address| *voter != target && !self.machines[*voter].may_be_removed;
         let can_remove = self.list_voters(target.region).into_iter().filter(is_staying).count()
-            >= MIN_VOTER_COUNT;
+            >= usize::from(self.scenario.min_voter_count);
         let change = match (self.random.draw_index(10), learner) {
             (0, _) => return Some(AdminAction::TransferLeadership(Some(target.replica))),
             (1..4, _) => MemberChange::RotateKey(self.enroll_key(target)?),
-            _ if usize::from(self.scenario.replica_count) < MIN_VOTER_COUNT => return None,
             (4..6, _) if can_remove => {
                 self.machines[target].may_be_removed = true;
                 MemberChange::Remove(target.replica)

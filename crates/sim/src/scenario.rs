@@ -61,6 +61,8 @@ pub(crate) struct Scenario {
     pub replica_count: u8,
     /// Whether an operator changes replicas, keys and leaders.
     pub changes_members: bool,
+    /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
+    pub min_voter_count: u8,
     pub settings: Settings,
     /// The end of the safety phase.
     pub safety_end_us: u64,
@@ -109,6 +111,7 @@ impl Scenario {
             region_count,
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
+            min_voter_count: choose_min_voter_count(seed, replica_count),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
@@ -186,4 +189,10 @@ fn generate_settings(random: &mut Random) -> Settings {
         overlap_rounds: random.draw_bool(0.5),
         ..Settings::default()
     }
+}
+
+/// One voter tolerates no damaged disk, 2 tolerate one, and 4 tolerate one together with a power
+/// loss.
+fn choose_min_voter_count(seed: u64, replica_count: u8) -> u8 {
+    [1, 2, 4, 4][(seed / 3 % 4) as usize].min(replica_count)
 }
