@@ -35,6 +35,9 @@ alternating runs on a 32-core machine with a load average of about 80:
 | CPU time, with the relay | 4.5-4.9 s | 4.6-5.1 s |
 | Data resumes after an outage | 566-697 ms | 554-693 ms |
 
+Six more pairs took 2.20-2.50 s and 2.19-2.50 s. At 5% loss there is a cost: eight pairs took
+2.85-3.27 s and 2.99-4.18 s, with medians of 3.08 s and 3.18 s. Its cause was not isolated.
+
 A fixed 1,232 bytes would also fit every path, but needs 14% more packets. It was not measured.
 
 ## Checked without a finding
