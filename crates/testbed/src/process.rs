@@ -37,7 +37,7 @@ pub(crate) struct ReplicaProcess {
     exits: VecDeque<ReplicaExit>,
 }
 
-/// What [`ReplicaProcess::observe`] found.
+/// What [`ReplicaProcess::observe_state`] found.
 pub(crate) struct Observation {
     pub(crate) state: ProcessState,
     pub(crate) pid: Option<u32>,
