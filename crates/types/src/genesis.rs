@@ -125,7 +125,9 @@ impl Genesis {
 
     /// Formats `id`, whose region must exist, as `REGION:BANK:NUMBER`.
     pub fn format_account_id(&self, id: AccountId) -> String {
-        format!("{}:{}:{}", self.regions[id.region().index()].name, id.bank(), id.number())
+        let (region, [mut bank, mut number]) =
+            (&self.regions[id.region().index()].name, [itoa::Buffer::new(); 2]);
+        [region, ":", bank.format(id.bank().0), ":", number.format(id.number())].concat()
     }
 
     /// Returns the member sets that are known so far.

@@ -24,10 +24,10 @@ impl Currency {
 
     /// Formats `minor_units` with exactly [`Self::decimal_count`] decimals.
     pub fn format_amount(self, minor_units: impl Into<u128>) -> String {
-        let (digits, decimal_count) =
-            (minor_units.into().to_string(), self.decimal_count() as usize);
+        let (mut buffer, decimal_count) = (itoa::Buffer::new(), self.decimal_count() as usize);
+        let digits = buffer.format(minor_units.into());
         if decimal_count == 0 {
-            return digits;
+            return digits.to_owned();
         }
         match digits.split_at(digits.len().saturating_sub(decimal_count)) {
             ("", fraction) => format!("0.{fraction:0>decimal_count$}"),

@@ -7,6 +7,8 @@ use super::is_xml_character;
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
 /// A writer whose `path` parameters are constant element names separated by `/`.
+///
+/// Its methods are inlined, so that the compiler can split those constants.
 pub(crate) struct XmlWriter<'a>(pub &'a mut Vec<u8>);
 
 impl XmlWriter<'_> {
@@ -16,6 +18,7 @@ impl XmlWriter<'_> {
         self.append([declaration, "<Document xmlns=\"", NAMESPACE_PREFIX, message_name, "\">"]);
     }
 
+    #[inline(always)]
     pub fn open(&mut self, path: &str) {
         for name in path.as_bytes().split(|&byte| byte == b'/') {
             self.0.push(b'<');
@@ -25,6 +28,7 @@ impl XmlWriter<'_> {
     }
 
     /// Closes what [`Self::open`] opened with the same `path`.
+    #[inline(always)]
     pub fn close(&mut self, path: &str) {
         for name in path.as_bytes().rsplit(|&byte| byte == b'/') {
             self.0.extend_from_slice(b"</");
@@ -38,6 +42,7 @@ impl XmlWriter<'_> {
     }
 
     /// Writes the elements of `path` around whatever `write_content` writes.
+    #[inline(always)]
     pub fn write_element(&mut self, path: &str, write_content: impl FnOnce(&mut Self)) {
         self.open(path);
         write_content(self);
@@ -45,26 +50,34 @@ impl XmlWriter<'_> {
     }
 
     /// Writes the elements of `path` around `text`, with U+FFFD for what XML cannot represent.
+    #[inline(always)]
     pub fn write_text(&mut self, path: &str, text: &str) {
-        let is_plain = |byte| matches!(byte, b' '..=b'~') & !matches!(byte, b'<' | b'>' | b'&');
-        self.write_element(path, |writer| {
-            // Without an early exit, the compiler vectorizes the test.
-            if text.bytes().fold(true, |result, byte| result & is_plain(byte)) {
-                return writer.append([text]);
-            }
-            for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
-                writer.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
-            }
-        });
+        self.open(path);
+        self.append_escaped(text);
+        self.close(path);
     }
 
+    #[inline(always)]
     pub fn write_optional_text(&mut self, path: &str, text: Option<&str>) {
-        text.into_iter().for_each(|text| self.write_text(path, text));
+        if let Some(text) = text {
+            self.write_text(path, text);
+        }
     }
 
     /// Writes `Amt`. Neither value may need escaping.
     pub fn write_amount(&mut self, amount: &str, currency: &str) {
         self.append(["<Amt Ccy=\"", currency, "\">", amount, "</Amt>"]);
+    }
+
+    fn append_escaped(&mut self, text: &str) {
+        let is_plain = |byte| matches!(byte, b' '..=b'~') & !matches!(byte, b'<' | b'>' | b'&');
+        // Without an early exit, the compiler vectorizes the test.
+        if text.bytes().fold(true, |result, byte| result & is_plain(byte)) {
+            return self.append([text]);
+        }
+        for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
+            self.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
+        }
     }
 
     fn append<const COUNT: usize>(&mut self, parts: [&str; COUNT]) {
