@@ -174,6 +174,7 @@ pub trait StatementEncoder: Send {
     fn get_content_type(&self) -> &'static str;
 
     /// Appends `line` to `output`. The lines are the summary, every entry, every open hold and the
-    /// totals, in that order.
+    /// totals, in that order. The output depends on no earlier line but the summary, if the encoder
+    /// is for a [`StatementFormat`], so a replica encodes pages in parallel.
     fn encode_line(&mut self, line: &StatementLine, output: &mut Vec<u8>);
 }

@@ -119,4 +119,12 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads up to `limit` items of a statement after `cursor`, which a client may have changed.
     fn read_statement(&self, cursor: StatementCursor, limit: usize) -> impl Reply<StatementPage>;
+
+    /// Runs `work`, which may take milliseconds, at a priority below that of a local transfer.
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> T + Send,
+    ) -> Result<T, ServiceError> {
+        Ok(work())
+    }
 }

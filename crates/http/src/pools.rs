@@ -18,7 +18,7 @@ const READ_CAPACITY_REQUESTS: usize = 8192;
 /// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
 const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
 const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
-/// The capacity for feeds and statements, each of which holds one page of at most 4 MB.
+/// The capacity for feeds and statements, each of which holds a few pages.
 const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
 
 /// Separate pools, so that a bank's reads and batches cannot starve its own single writes.

@@ -158,8 +158,17 @@ impl Renderer {
 /// Builds a 200 reply.
 pub(crate) fn encode_json(document: &impl Serialize) -> Response {
     let mut body = Vec::with_capacity(1024);
-    serde_json::to_writer(&mut body, document).expect("reply documents are serializable");
-    body.push(b'\n');
+    append_json_line(document, &mut body);
+    build_json_reply(body)
+}
+
+pub(crate) fn append_json_line(document: &impl Serialize, output: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *output, document).expect("reply documents are serializable");
+    output.push(b'\n');
+}
+
+/// Builds a 200 reply from an encoded document.
+pub(crate) fn build_json_reply(body: Vec<u8>) -> Response {
     let mut response = Response::new(body.into());
     response
         .headers_mut()

@@ -14,7 +14,7 @@ use zledger_types::{
 
 use crate::{
     Backend,
-    activity::PageQueue,
+    activity::{PageQueue, ReadAhead},
     decode::decode_json,
     error::{Error, Result},
     known_banks::KnownBanks,
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Work on more items than this leaves the async worker threads.
-const MAX_INLINE_ITEMS: usize = 32;
+pub(crate) const MAX_INLINE_ITEMS: usize = 32;
 /// The size of one transfer in JSON, to estimate the number of items in a body.
 pub(crate) const TYPICAL_ITEM_BYTES: usize = 150;
 /// The number of threads that may parse or render batches at once.
@@ -41,7 +41,9 @@ pub(crate) struct Service<B> {
     pub metrics: Metrics,
     pub proof_throttle: Throttle,
     pub export_throttle: Throttle,
-    pub page_queue: PageQueue,
+    pub read_queue: PageQueue,
+    pub encode_queue: PageQueue,
+    pub read_ahead: ReadAhead,
     genesis: Arc<Genesis>,
     banks: Arc<KnownBanks>,
     leader_headers: Vec<Option<HeaderValue>>,
@@ -61,8 +63,10 @@ impl<B: Backend> Service<B> {
             metrics: Metrics::new(&genesis.regions()[region.index()].name, replica),
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
-            page_queue: PageQueue::new(),
             banks: Arc::new(KnownBanks::new(genesis.clone())),
+            read_queue: PageQueue::new(),
+            encode_queue: PageQueue::new(),
+            read_ahead: ReadAhead::new(),
             genesis,
             blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
         }

@@ -52,6 +52,13 @@ pub trait Ports {
     ) -> io::Result<T> {
         self.run_blocking(work)
     }
+
+    /// Like [`Self::run_at_low_priority`], with concurrent calls of `work` on a few threads if the
+    /// driver has them.
+    fn run_workers(&self, work: &(dyn Fn() + Sync)) -> io::Result<()> {
+        self.run_blocking(work);
+        Ok(())
+    }
 }
 
 /// An instruction to the transport between regions.

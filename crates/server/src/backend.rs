@@ -146,4 +146,11 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     fn read_statement(&self, cursor: StatementCursor, limit: usize) -> impl Reply<StatementPage> {
         self.service.read_statement(cursor, limit)
     }
+
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> T + Send,
+    ) -> Result<T, ServiceError> {
+        self.service.run_at_low_priority(work)
+    }
 }

@@ -144,13 +144,31 @@ impl Ports for ServerPorts {
     ) -> io::Result<T> {
         self.run_blocking(|| {
             thread::scope(|scope| {
-                let builder = thread::Builder::new().name("export".to_owned());
-                let handle = builder.spawn_scoped(scope, || {
-                    ThreadClass::Background.enter();
-                    work()
-                })?;
+                let handle = spawn_reader(scope, work)?;
                 handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             })
         })
     }
+
+    fn run_workers(&self, work: &(dyn Fn() + Sync)) -> io::Result<()> {
+        self.run_blocking(|| {
+            thread::scope(|scope| {
+                (0..WORKER_COUNT).try_for_each(|_| spawn_reader(scope, work).map(drop))
+            })
+        })
+    }
+}
+
+/// The threads that scan blocks for one page of a statement. With more, encoding is the limit.
+const WORKER_COUNT: usize = 3;
+
+/// Starts a background thread for a client's read.
+fn spawn_reader<'scope, T: Send + 'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> io::Result<thread::ScopedJoinHandle<'scope, T>> {
+    thread::Builder::new().name("export".to_owned()).spawn_scoped(scope, || {
+        ThreadClass::Background.enter();
+        work()
+    })
 }

@@ -322,6 +322,49 @@ async fn long_history_is_identical_on_every_replica_after_restarts_and_damage() 
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn reading_ahead_and_parallel_encoding_change_no_reply() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let (payer, payee) = ("sg:1:1", "sg:2:1");
+    cluster.open_account(payer, 1_000_000).await;
+    cluster.open_account(payee, 0).await;
+    let client = cluster.get_owner(payer);
+    for _ in 0..3 {
+        let requests: Vec<_> = (0..6100).map(|_| build_transfer(payer, payee, 1)).collect();
+        client.send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    }
+    let end = Timestamp::now();
+    let query = StatementQuery { to: Some(end), ..Default::default() };
+    assert_eq!(read_closed_statement(client, payer, query).await.entries.len(), 18_301);
+
+    // The replica encodes three pages separately, and the command line all with one encoder.
+    for format in ["csv", "camt053"] {
+        let path = format!("/v1/accounts/{payer}/statement?format={format}&to={end}");
+        let command = format!("account statement {payer} --to {end} --format {format}");
+        let is_equal =
+            read_text(client, "sg", &path).await.unwrap() == cluster.run_text(&command).await;
+        assert!(is_equal, "{format}");
+    }
+
+    // The replica prepares the last page before the last transfer, and must not use it.
+    let mut query = FeedQuery::default();
+    for _ in 0..18 {
+        query.cursor = Some(client.get_events("sg", &query).await.unwrap().next_cursor);
+        // Prepared pages must not serve another limit.
+        let short_query = FeedQuery { limit: Some(1), ..query.clone() };
+        assert_eq!(client.get_events("sg", &short_query).await.unwrap().events.len(), 1);
+    }
+    cluster.settle_transfer(payer, payee, 2).await;
+    let page = client.get_events("sg", &query).await.unwrap();
+    assert!(page.events.iter().map(|event| event.sequence).eq(18_001..=18_302));
+    assert!(!page.has_more);
+
+    // The command line reads through a `Pager`.
+    let events = read_feed(client, "sg", FeedQuery::default()).await;
+    assert!(parse_lines::<FeedEvent>(&cluster.run_text("events 1 --json").await) == events);
+    cluster.check_invariants().await;
+}
+
 /// Requests `path` as bank 1 from the first replica of `sg`.
 fn spawn_curl(cluster: &TestCluster, path: &str) -> tokio::process::Child {
     let file_path = cluster.controller.get_directory().join(zledger_config::ClusterFile::FILE_NAME);

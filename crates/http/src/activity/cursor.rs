@@ -4,12 +4,15 @@
 //! checksum makes a damaged cursor, or one of another ledger, region or bank, an explicit error
 //! instead of a silent gap.
 
+use std::fmt::Write;
+
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, encoding::Format};
 
 use crate::error::{Error, Result};
 
 const CHECKSUM_SIZE: usize = 4;
+const MAX_FEED_CURSOR_LENGTH: usize = 63;
 
 fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
     let hash = zledger_merkle::hash_leaf(&[&genesis.id().0, data].concat());
@@ -47,7 +50,11 @@ impl FeedCursors {
     }
 
     pub fn encode(&self, FeedPosition { height, time_ms, sequence }: FeedPosition) -> String {
-        format!("{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
+        // `format!` would grow its string several times, for every event.
+        let mut text = String::with_capacity(MAX_FEED_CURSOR_LENGTH);
+        write!(text, "{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
+            .expect("a string accepts every write");
+        text
     }
 
     /// The empty string and `0` are the start of every feed.

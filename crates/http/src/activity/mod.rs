@@ -1,26 +1,30 @@
-//! What the routes of feeds and statements share: cursors, rendering and streaming.
+//! What the routes of feeds and statements share: cursors, rendering, streaming and read-ahead.
 
 mod cursor;
+mod pipeline;
+mod read_ahead;
 mod render;
-mod stream;
 
-use serde::Serialize;
 use tokio::sync::Semaphore;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
 pub(crate) use self::cursor::{
     FeedCursors, FeedPosition, decode_statement_cursor, encode_statement_cursor,
 };
-pub(crate) use self::stream::{PageSource, stream_pages};
+pub(crate) use self::pipeline::{PageSource, stream_pages};
+pub(crate) use self::read_ahead::{JsonPage, PageKey, PageStart, ReadAhead, serve_page};
 use crate::error::{Error, Result};
+use crate::render::append_json_line;
 
 /// The number of items in each page of a stream: about 2.6 MB.
-pub(crate) const STREAM_PAGE_ITEMS: usize = api::MAX_PAGE_ITEMS;
-/// The most pages that are read at once, each of which occupies a thread.
+const STREAM_PAGE_ITEMS: usize = api::MAX_PAGE_ITEMS;
+/// The most pages that are read at once, and the most that are encoded. Each occupies a thread.
 const MAX_CONCURRENT_PAGES: usize = 4;
+/// Above the size of a typical item in JSON, so that few buffers have to grow.
+const ITEM_BYTES: usize = 384;
 pub(crate) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 
-/// Lets reads of pages take turns, in the order of their arrival.
+/// Limits the concurrent jobs on pages, and runs them in the order of their arrival.
 pub(crate) struct PageQueue(Semaphore);
 
 impl PageQueue {
@@ -28,9 +32,9 @@ impl PageQueue {
         Self(Semaphore::new(MAX_CONCURRENT_PAGES))
     }
 
-    pub async fn run_read<T>(&self, read: impl Future<Output = T>) -> T {
+    pub async fn run_in_turn<T>(&self, job: impl Future<Output = T>) -> T {
         let _permit = self.0.acquire().await.expect("never closed");
-        read.await
+        job.await
     }
 }
 
@@ -50,9 +54,9 @@ pub(crate) fn validate_limit(limit: Option<usize>, is_paged: bool) -> Result<usi
     }
 }
 
-pub(crate) fn append_json_line(document: &impl Serialize, output: &mut Vec<u8>) {
-    serde_json::to_writer(&mut *output, document).expect("reply documents are serializable");
-    output.push(b'\n');
+/// Returns an empty buffer with the capacity for `item_count` typical items.
+pub(crate) fn create_page_buffer(item_count: usize) -> Vec<u8> {
+    Vec::with_capacity((item_count + 1) * ITEM_BYTES)
 }
 
 /// Renders a statement as one JSON document on each line.

@@ -18,11 +18,12 @@ use crate::{
     Backend,
     access::{Operation, check_role},
     activity::{
-        FeedCursors, FeedPosition, NDJSON_CONTENT_TYPE, PageSource, STREAM_PAGE_ITEMS,
-        append_json_line, stream_pages, validate_limit,
+        FeedCursors, FeedPosition, JsonPage, NDJSON_CONTENT_TYPE, PageKey, PageSource, PageStart,
+        create_page_buffer, serve_page, stream_pages, validate_limit,
     },
     decode::Query,
     error::{Error, Result},
+    render::{Renderer, append_json_line},
     service::Service,
 };
 
@@ -30,7 +31,7 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A following stream ends after this time, which bounds the life of an abandoned one.
 const FOLLOW_DURATION: Duration = Duration::from_secs(60);
-/// The pages that a stream reads in parallel while it is behind. Most of a block's events belong to
+/// The pages that are read in parallel for a client that is behind. Most of a block's events belong to
 /// other banks, so reading a page takes longer than encoding it.
 const PARALLEL_PAGE_COUNT: usize = 3;
 
@@ -80,35 +81,28 @@ pub(crate) async fn get_events<B: Backend>(
     let start = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
     let limit = validate_limit(query.limit, is_paged)?;
     check_position(&*service.backend, start).await?;
-    let mut sequence = start.sequence;
-    if is_paged {
-        let FeedPage { entries, has_more } =
-            read_page(service.clone(), bank, sequence, limit).await?;
-        return (service.render_reply(entries.len(), move |renderer| {
-            let end_sequence = sequence + entries.len() as u64;
-            let end = entries.last().map_or(start, |entry| FeedPosition::new(entry, end_sequence));
-            let next_cursor = cursors.encode(end);
-            let events = renderer.render_events(entries, sequence, &cursors).collect();
-            Ok(api::FeedPage { events, next_cursor, has_more })
-        }))
-        .await;
-    }
     let reader = FeedReader {
         service: service.clone(),
         bank,
-        sequence,
+        limit,
+        position: start,
         has_more: true,
+        is_behind: false,
         end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
         started_reads: VecDeque::new(),
     };
-    let renderer = service.renderer.clone();
-    let encode_page = move |entries, output: &mut Vec<u8>| {
-        for event in renderer.render_events(entries, sequence, &cursors) {
-            append_json_line(&event, output);
-            sequence = event.sequence;
-        }
+    let encoder = FeedEncoder { renderer: service.renderer.clone(), cursors };
+    if !is_paged {
+        let encode_page = move |page| encoder.encode_lines(page);
+        return stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await;
+    }
+    let build_key =
+        move |after_sequence| PageKey { start: PageStart::Feed { bank, after_sequence }, limit };
+    let encode_page = move |page: EventPage| {
+        let next_key = page.has_more.then(|| build_key(page.end.sequence));
+        JsonPage { body: encoder.encode_document(page), next_key }
     };
-    stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await
+    serve_page(service, build_key(start.sequence), start.sequence > 0, reader, encode_page).await
 }
 
 /// Fails unless the chain has the block of `position`.
@@ -131,71 +125,104 @@ async fn check_position(backend: &impl Backend, position: FeedPosition) -> Resul
     Err(Error::new(ProblemCode::NotFound, detail))
 }
 
-async fn read_page<B: Backend>(
-    service: Arc<Service<B>>,
-    bank: BankId,
+/// The entries after `after_sequence`, up to `end`.
+struct EventPage {
+    entries: Vec<AccountEntry>,
     after_sequence: u64,
-    limit: usize,
-) -> Result<FeedPage> {
-    Ok(service.page_queue.run_read(service.backend.read_feed(bank, after_sequence, limit)).await?)
+    end: FeedPosition,
+    has_more: bool,
+}
+
+struct FeedEncoder {
+    renderer: Renderer,
+    cursors: FeedCursors,
+}
+
+impl FeedEncoder {
+    fn encode_lines(&self, page: EventPage) -> Vec<u8> {
+        let mut output = create_page_buffer(page.entries.len());
+        let events = self.renderer.render_events(page.entries, page.after_sequence, &self.cursors);
+        events.for_each(|event| append_json_line(&event, &mut output));
+        output
+    }
+
+    fn encode_document(&self, page: EventPage) -> Vec<u8> {
+        let EventPage { entries, after_sequence, end, has_more } = page;
+        let mut output = create_page_buffer(entries.len());
+        let events = self.renderer.render_events(entries, after_sequence, &self.cursors).collect();
+        let next_cursor = self.cursors.encode(end);
+        append_json_line(&api::FeedPage { events, next_cursor, has_more }, &mut output);
+        output
+    }
 }
 
 struct FeedReader<B> {
     service: Arc<Service<B>>,
     bank: BankId,
-    /// The sequence number of the last event that was read.
-    sequence: u64,
+    limit: usize,
+    /// The last event that was read.
+    position: FeedPosition,
     has_more: bool,
+    /// Whether the last page was full and had a successor.
+    is_behind: bool,
     /// Until then, a stream that has every event waits for more.
     end_time: Instant,
-    /// The reads of the pages after `sequence`, on the assumption that each of them is full.
+    /// The reads of the pages after `position`, on the assumption that each of them is full.
     started_reads: VecDeque<JoinHandle<Result<FeedPage>>>,
 }
 
 impl<B: Backend> FeedReader<B> {
-    async fn read_entries(&mut self) -> Result<Vec<AccountEntry>> {
-        // A read can have started before the feed reached its cursor, so a failure is not final.
-        let FeedPage { entries, has_more } =
-            match OptionFuture::from(self.started_reads.pop_front()).await {
-                Some(Ok(Ok(page))) => page,
-                _ => self.read_page(0).await?,
-            };
-        (self.sequence, self.has_more) = (self.sequence + entries.len() as u64, has_more);
-        if has_more && entries.len() == STREAM_PAGE_ITEMS {
+    async fn read_events(&mut self) -> Result<EventPage> {
+        if self.is_behind {
             for page_offset in self.started_reads.len()..PARALLEL_PAGE_COUNT {
                 self.started_reads.push_back(tokio::spawn(self.read_page(page_offset)));
             }
         } else {
             self.started_reads.drain(..).for_each(|read| read.abort());
         }
-        Ok(entries)
+        // A read can have started before the feed reached its cursor, so a failure is not final.
+        let FeedPage { entries, has_more } =
+            match OptionFuture::from(self.started_reads.pop_front()).await {
+                Some(Ok(Ok(page))) => page,
+                _ => self.read_page(0).await?,
+            };
+        let after_sequence = self.position.sequence;
+        if let Some(entry) = entries.last() {
+            self.position = FeedPosition::new(entry, after_sequence + entries.len() as u64);
+        }
+        (self.has_more, self.is_behind) = (has_more, has_more && entries.len() == self.limit);
+        Ok(EventPage { entries, after_sequence, end: self.position, has_more })
     }
 
     fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {
-        let after_sequence = self.sequence + (page_offset * STREAM_PAGE_ITEMS) as u64;
-        read_page(self.service.clone(), self.bank, after_sequence, STREAM_PAGE_ITEMS)
+        let (service, bank, limit) = (self.service.clone(), self.bank, self.limit);
+        let after_sequence = self.position.sequence + (page_offset * limit) as u64;
+        async move {
+            let read = service.backend.read_feed(bank, after_sequence, limit);
+            Ok(service.read_queue.run_in_turn(read).await?)
+        }
     }
 }
 
 impl<B: Backend> PageSource for FeedReader<B> {
-    type Page = Vec<AccountEntry>;
+    type Page = EventPage;
 
     /// The first page may be empty, so that the reply starts at once.
-    async fn read_next_page(&mut self) -> Result<Option<Self::Page>> {
+    async fn read_next_page(&mut self) -> Result<Option<EventPage>> {
         if self.has_more {
-            return self.read_entries().await.map(Some);
+            return self.read_events().await.map(Some);
         }
         while Instant::now() < self.end_time {
             sleep(POLL_INTERVAL).await;
-            let entries = self.read_entries().await?;
-            if !entries.is_empty() {
-                return Ok(Some(entries));
+            let page = self.read_events().await?;
+            if !page.entries.is_empty() {
+                return Ok(Some(page));
             }
         }
         Ok(None)
     }
 
-    fn count_items(page: &Self::Page) -> usize {
-        page.len()
+    fn count_items(page: &EventPage) -> usize {
+        page.entries.len()
     }
 }

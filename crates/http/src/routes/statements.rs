@@ -6,7 +6,7 @@ use axum::{Extension, extract::State, response::Response};
 use jiff::Timestamp;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat};
+use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat, StatementLine};
 use zledger_iso20022::Camt053Encoder;
 use zledger_types::{
     AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
@@ -17,13 +17,17 @@ use crate::{
     Backend,
     access::{Operation, check_role},
     activity::{
-        NdjsonEncoder, PageSource, STREAM_PAGE_ITEMS, decode_statement_cursor, stream_pages,
-        validate_limit,
+        JsonPage, NdjsonEncoder, PageKey, PageSource, PageStart, create_page_buffer,
+        decode_statement_cursor, serve_page, stream_pages, validate_limit,
     },
     decode::{PathParameter, Query},
     error::{Error, Result},
+    render::{Renderer, append_json_line},
     service::Service,
 };
+
+/// Takes the time of the request.
+type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -66,26 +70,34 @@ pub(crate) async fn get_account_statement<B: Backend>(
     check_role(principal, Operation::ReadActivity)?;
     let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
     let query = parameters.to_query(account)?;
-    let encoder: Option<Box<dyn StatementEncoder>> = match parameters.format {
+    let request_time = Timestamp::now();
+    let create_encoder: Option<CreateEncoder> = match parameters.format {
         StatementFormat::Json => None,
-        StatementFormat::Ndjson => Some(Box::new(NdjsonEncoder)),
-        StatementFormat::Camt053 => Some(Box::new(Camt053Encoder::new(Timestamp::now()))),
-        StatementFormat::Csv => Some(Box::new(CsvEncoder::default())),
+        StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
+        StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
+        StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
     };
-    let limit = validate_limit(parameters.limit, encoder.is_none())?;
-    let cursor = match parameters.cursor.as_deref().filter(|text| !text.is_empty()) {
-        None => service.page_queue.run_read(service.backend.open_statement(query)).await?,
-        Some(text) if encoder.is_none() => resume_statement(&service, text, query)?,
+    let limit = validate_limit(parameters.limit, create_encoder.is_none())?;
+    let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
+    let cursor = match cursor_text {
+        None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
+        Some(text) if create_encoder.is_none() => resume_statement(&service, text, query)?,
         Some(text) => {
             return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
         }
     };
-    if let Some(encoder) = encoder {
-        return stream_statement(service, cursor, encoder).await;
-    }
-    let page = read_page(&service, cursor, limit).await?;
-    let item_count = StatementReader::<B>::count_items(&page);
-    service.render_reply(item_count, |renderer| Ok(renderer.render_statement_page(page))).await
+    let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
+    let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
+    let renderer = service.renderer.clone();
+    let Some(create_encoder) = create_encoder else {
+        let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
+        return serve_page(service, key, cursor_text.is_some(), reader, encode_page).await;
+    };
+    let encode_page = move |(page, is_first)| {
+        encode_lines(&renderer, &mut *create_encoder(request_time), page, is_first)
+    };
+    stream_pages(service, create_encoder(request_time).get_content_type(), reader, encode_page)
+        .await
 }
 
 impl StatementParameters {
@@ -128,47 +140,57 @@ fn resume_statement<B>(
     Ok(cursor)
 }
 
-async fn read_page<B: Backend>(
-    service: &Service<B>,
-    cursor: StatementCursor,
-    limit: usize,
-) -> Result<StatementPage> {
-    Ok(service.page_queue.run_read(service.backend.read_statement(cursor, limit)).await?)
+fn count_items(page: &StatementPage) -> usize {
+    page.entries.len() + page.open_holds.len()
 }
 
-async fn stream_statement<B: Backend>(
-    service: Arc<Service<B>>,
-    cursor: StatementCursor,
-    mut encoder: Box<dyn StatementEncoder>,
-) -> Result<Response> {
-    let (content_type, renderer) = (encoder.get_content_type(), service.renderer.clone());
-    let mut is_first = true;
-    let encode_page = move |page, output: &mut Vec<u8>| {
-        let lines = renderer.render_statement_page(page).into_lines(std::mem::take(&mut is_first));
-        lines.for_each(|line| encoder.encode_line(&line, output));
-    };
-    let reader = StatementReader { service: service.clone(), cursor };
-    stream_pages(service, content_type, reader, encode_page).await
+fn encode_document(renderer: &Renderer, page: StatementPage, limit: usize) -> JsonPage {
+    let next_key = (page.cursor.section != StatementSection::End)
+        .then(|| PageKey { start: PageStart::Statement(page.cursor.clone()), limit });
+    let mut body = create_page_buffer(count_items(&page));
+    append_json_line(&renderer.render_statement_page(page), &mut body);
+    JsonPage { body, next_key }
+}
+
+/// Every page has its own `encoder`, which needs the summary even if an earlier page has sent it.
+fn encode_lines(
+    renderer: &Renderer,
+    encoder: &mut dyn StatementEncoder,
+    page: StatementPage,
+    is_first: bool,
+) -> Vec<u8> {
+    let mut output = create_page_buffer(count_items(&page));
+    for line in renderer.render_statement_page(page).into_lines(true) {
+        encoder.encode_line(&line, &mut output);
+        if !is_first && matches!(line, StatementLine::Summary(_)) {
+            output.clear();
+        }
+    }
+    output
 }
 
 struct StatementReader<B> {
     service: Arc<Service<B>>,
     cursor: StatementCursor,
+    limit: usize,
+    is_first: bool,
 }
 
 impl<B: Backend> PageSource for StatementReader<B> {
-    type Page = StatementPage;
+    /// A page, and whether it is the reader's first.
+    type Page = (StatementPage, bool);
 
-    async fn read_next_page(&mut self) -> Result<Option<StatementPage>> {
-        if self.cursor.section == StatementSection::End {
+    async fn read_next_page(&mut self) -> Result<Option<Self::Page>> {
+        if !self.is_first && self.cursor.section == StatementSection::End {
             return Ok(None);
         }
-        let page = read_page(&self.service, self.cursor.clone(), STREAM_PAGE_ITEMS).await?;
+        let read = self.service.backend.read_statement(self.cursor.clone(), self.limit);
+        let page = self.service.read_queue.run_in_turn(read).await?;
         self.cursor = page.cursor.clone();
-        Ok(Some(page))
+        Ok(Some((page, std::mem::take(&mut self.is_first))))
     }
 
-    fn count_items(page: &StatementPage) -> usize {
-        page.entries.len() + page.open_holds.len()
+    fn count_items((page, _): &Self::Page) -> usize {
+        count_items(page)
     }
 }

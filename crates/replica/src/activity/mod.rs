@@ -24,6 +24,7 @@ mod indexer;
 mod maintainer;
 mod node;
 mod reader;
+mod section_scan;
 mod statement;
 #[cfg(test)]
 mod tests;

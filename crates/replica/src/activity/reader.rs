@@ -1,7 +1,7 @@
 //! Searches over one version of the index and the blocks after it.
 
 use std::io;
-use std::ops::{ControlFlow, Range, RangeInclusive};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use zledger_types::AccountId;
@@ -95,35 +95,31 @@ impl<'a> ActivityReader<'a> {
         self.history.scan_blocks(heights)
     }
 
-    /// Calls `visit`, in order, with blocks in `heights` that include all in which the balance of
-    /// `account` changes. No block of `heights` may precede the segment `first_index`.
-    pub(super) fn visit_account_blocks(
+    /// Lists, in order, the parts of `heights` in each segment in which the balance of `account`
+    /// may change. No block of `heights` may precede the segment `first_index`.
+    pub(super) fn list_account_segments(
         &self,
         account: AccountId,
         first_index: u64,
         heights: RangeInclusive<u64>,
-        mut visit: impl FnMut(&ExecutedBlock) -> ControlFlow<()>,
-    ) -> io::Result<ControlFlow<()>> {
-        let mut first_leaf = first_index / FANOUT;
-        while first_leaf <= self.version.tree.get_leaf_count() {
-            let (leaf, children) = self.find_next_leaf(account, first_leaf)?;
-            let indexes = list_children(children).map(|child| leaf * FANOUT + child);
-            for index in indexes.filter(|&index| index >= first_index) {
-                let (first, last) = self.get_heights(&self.read_segment(index)?).into_inner();
-                if first > *heights.end() {
-                    return Ok(ControlFlow::Continue(()));
-                }
-                for block in
-                    self.read_blocks(first.max(*heights.start())..=last.min(*heights.end()))
-                {
-                    if visit(&*block?).is_break() {
-                        return Ok(ControlFlow::Break(()));
-                    }
-                }
+    ) -> impl Iterator<Item = io::Result<RangeInclusive<u64>>> {
+        let (mut next_leaf, mut indexes) = (first_index / FANOUT, Vec::new().into_iter());
+        let mut find_next = move || {
+            while indexes.len() == 0 && next_leaf <= self.version.tree.get_leaf_count() {
+                let (leaf, children) = self.find_next_leaf(account, next_leaf)?;
+                let all_indexes = list_children(children).map(|child| leaf * FANOUT + child);
+                indexes = all_indexes
+                    .filter(|&index| index >= first_index)
+                    .collect::<Vec<_>>()
+                    .into_iter();
+                next_leaf = leaf + 1;
             }
-            first_leaf = leaf + 1;
-        }
-        Ok(ControlFlow::Continue(()))
+            let Some(index) = indexes.next() else { return Ok(None) };
+            let (first, last) = self.get_heights(&self.read_segment(index)?).into_inner();
+            let (start, end) = (*heights.start(), *heights.end());
+            Ok((first <= end).then(|| first.max(start)..=last.min(end)))
+        };
+        std::iter::from_fn(move || find_next().transpose()).fuse()
     }
 
     /// Extends the tree by a last leaf, which has the recent segments and the open one.

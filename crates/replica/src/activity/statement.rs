@@ -8,15 +8,15 @@ use std::io;
 use std::ops::ControlFlow;
 
 use zledger_types::{
-    AccountId, Amount, Currency, Direction, EntryKind, RegionId, StatementCursor, StatementEntry,
-    StatementPage, StatementQuery, StatementSection, Tally,
+    AccountEntry, AccountId, Currency, Direction, StatementCursor, StatementEntry, StatementPage,
+    StatementQuery, StatementSection, Tally,
 };
 
-use super::entries::{BorrowedEntry, visit_activity, visit_entries};
+use super::entries::{visit_activity, visit_entries};
 use super::reader::MAX_PAGE_WEIGHT;
+use super::section_scan::{BlockItems, ItemFilter, RunWorkers};
 use super::tree::FANOUT;
 use super::{ActivityReader, ChannelCounts};
-use crate::history::ExecutedBlock;
 
 impl ActivityReader<'_> {
     /// Returns the cursor of the first page. `query.from_ms` is at most `query.to_ms`.
@@ -50,6 +50,7 @@ impl ActivityReader<'_> {
         &self,
         cursor: StatementCursor,
         limit: usize,
+        run_workers: impl RunWorkers,
     ) -> io::Result<Option<StatementPage>> {
         if cursor.last_height > self.height {
             return Ok(None);
@@ -57,7 +58,7 @@ impl ActivityReader<'_> {
         let page = StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor };
         let mut builder = PageBuilder { page, limit, weight: 0, resolved_counts: None };
         if builder.page.cursor.section == StatementSection::Entries
-            && self.read_section(&mut builder)?.is_continue()
+            && self.read_section(&mut builder, &run_workers)?.is_continue()
         {
             let cursor = &mut builder.page.cursor;
             if cursor.get_balance() != cursor.closing_balance {
@@ -68,7 +69,7 @@ impl ActivityReader<'_> {
         }
         if builder.page.cursor.section == StatementSection::OpenHolds {
             builder.resolved_counts = Some(self.skip_resolved_holds(&mut builder.page.cursor)?);
-            if self.read_section(&mut builder)?.is_continue() {
+            if self.read_section(&mut builder, &run_workers)?.is_continue() {
                 builder.page.cursor.section = StatementSection::End;
             }
         }
@@ -84,14 +85,16 @@ impl ActivityReader<'_> {
         }
         let leaf = segment.index / FANOUT;
         let mut balance = self.version.tree.sum_changes(account, leaf)?;
-        _ = self.visit_account_blocks(account, leaf * FANOUT, 1..=height, |block| {
-            visit_entries(block, |entry| {
-                if entry.account == account {
-                    balance = balance.wrapping_add_signed(entry.get_balance_change().unwrap_or(0));
-                }
-            });
-            ControlFlow::Continue(())
-        })?;
+        for heights in self.list_account_segments(account, leaf * FANOUT, 1..=height) {
+            for block in self.read_blocks(heights?) {
+                visit_entries(&*block?, |entry| {
+                    if entry.account == account {
+                        balance =
+                            balance.wrapping_add_signed(entry.get_balance_change().unwrap_or(0));
+                    }
+                });
+            }
+        }
         Ok((height, balance))
     }
 
@@ -111,13 +114,29 @@ impl ActivityReader<'_> {
     }
 
     /// Breaks if the page ends before the section.
-    fn read_section(&self, builder: &mut PageBuilder) -> io::Result<ControlFlow<()>> {
+    fn read_section(
+        &self,
+        builder: &mut PageBuilder,
+        run_workers: &impl RunWorkers,
+    ) -> io::Result<ControlFlow<()>> {
         let StatementCursor { query, next_height, last_height, .. } = builder.page.cursor;
         let first_index = self.find_segment(0, |end| end.height >= next_height)?.index;
-        let heights = next_height..=last_height;
-        self.visit_account_blocks(query.account, first_index, heights, |block| {
-            builder.add_block(block)
-        })
+        let mut segments =
+            self.list_account_segments(query.account, first_index, next_height..=last_height);
+        let filter =
+            ItemFilter { account: query.account, resolved_counts: builder.resolved_counts };
+        loop {
+            // With a `direction`, most items may be unlisted, and short scans would be many.
+            let listed_count = if query.direction.is_none() { builder.count_items() } else { 0 };
+            let item_count = builder.limit - listed_count;
+            let blocks = self.scan_section(&mut segments, filter, item_count, run_workers)?;
+            if blocks.is_empty() {
+                return Ok(ControlFlow::Continue(()));
+            }
+            if blocks.into_iter().try_for_each(|block| builder.add_block(block)).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
     }
 }
 
@@ -131,50 +150,32 @@ struct PageBuilder {
 }
 
 impl PageBuilder {
-    fn add_block(&mut self, block: &ExecutedBlock) -> ControlFlow<()> {
+    fn count_items(&self) -> usize {
+        self.page.entries.len() + self.page.open_holds.len()
+    }
+
+    fn add_block(&mut self, BlockItems { height, weight, items }: BlockItems) -> ControlFlow<()> {
         let cursor = &mut self.page.cursor;
-        if cursor.next_height != block.height() {
-            (cursor.next_height, cursor.consumed_count) = (block.height(), 0);
+        if cursor.next_height != height {
+            (cursor.next_height, cursor.consumed_count) = (height, 0);
         }
-        let (account, mut item_count, mut is_full) = (cursor.query.account, 0, false);
-        visit_entries(block, |entry| {
-            if entry.account == account
-                && !is_full
-                && let Some((direction, amount)) = self.select_item(&entry)
-            {
-                item_count += 1;
-                if item_count > self.page.cursor.consumed_count {
-                    is_full = !self.add_item(&entry, block, direction, amount);
-                }
-            }
-        });
-        self.weight += if item_count > 0 { block.get_weight() } else { 0 };
-        if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        items
+            .into_iter()
+            .skip(cursor.consumed_count as usize)
+            .try_for_each(|item| self.add_item(item))?;
+        self.weight += weight;
+        ControlFlow::Continue(())
     }
 
-    /// Returns the movement of `entry` if it belongs to the current section.
-    fn select_item(&self, entry: &BorrowedEntry<'_>) -> Option<(Direction, Amount)> {
-        let is_selected = self.resolved_counts.is_none_or(|counts| {
-            let is_open =
-                |(destination, sequence): (RegionId, u64)| sequence >= counts[destination.index()];
-            entry.kind == EntryKind::Hold && entry.hold.is_some_and(is_open)
-        });
-        entry.get_movement().filter(|_| is_selected)
-    }
-
-    /// Returns `false`, and changes nothing, if the item belongs to the next page.
-    fn add_item(
-        &mut self,
-        entry: &BorrowedEntry<'_>,
-        block: &ExecutedBlock,
-        direction: Direction,
-        amount: Amount,
-    ) -> bool {
+    /// Breaks, and changes nothing, if the item belongs to the next page.
+    fn add_item(&mut self, entry: AccountEntry) -> ControlFlow<()> {
+        let is_full = self.count_items() == self.limit;
         let StatementPage { entries, open_holds, cursor } = &mut self.page;
+        let (direction, (amount, _)) =
+            (entry.kind.get_direction().zip(entry.money)).expect("an item changes the balance");
         let is_listed = cursor.query.direction.is_none_or(|filter| filter == direction);
-        let has_no_room = is_listed && entries.len() + open_holds.len() == self.limit;
-        if has_no_room || self.weight >= MAX_PAGE_WEIGHT {
-            return false;
+        if (is_listed && is_full) || self.weight >= MAX_PAGE_WEIGHT {
+            return ControlFlow::Break(());
         }
         cursor.consumed_count += 1;
         let tally = match (self.resolved_counts, direction) {
@@ -186,12 +187,11 @@ impl PageBuilder {
         tally.count = tally.count.wrapping_add(1);
         tally.amount = tally.amount.wrapping_add(amount.into());
         if is_listed && self.resolved_counts.is_some() {
-            open_holds.push(entry.to_entry(block));
+            open_holds.push(entry);
         } else if is_listed {
             let number = cursor.credits.count.wrapping_add(cursor.debits.count);
-            let (balance, entry) = (cursor.get_balance(), entry.to_entry(block));
-            entries.push(StatementEntry { number, balance, entry });
+            entries.push(StatementEntry { number, balance: cursor.get_balance(), entry });
         }
-        true
+        ControlFlow::Continue(())
     }
 }

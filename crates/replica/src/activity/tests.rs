@@ -27,6 +27,16 @@ struct Model {
     event_count: u32,
 }
 
+fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
+    move |work: &(dyn Fn() + Sync)| {
+        std::thread::scope(|scope| {
+            (1..thread_count).for_each(|_| drop(scope.spawn(work)));
+            work();
+        });
+        Ok(())
+    }
+}
+
 fn get_currency() -> Currency {
     "EUR".parse().unwrap()
 }
@@ -239,7 +249,10 @@ impl Model {
         let mut cursor = reader.open_statement(query, get_currency()).unwrap();
         let (mut entries, mut open_holds) = (Vec::new(), Vec::new());
         while cursor.section != StatementSection::End {
-            let page = reader.read_statement(cursor, limit).unwrap().unwrap();
+            let page =
+                reader.read_statement(cursor.clone(), limit, run_on_threads(1)).unwrap().unwrap();
+            let parallel_page = reader.read_statement(cursor, limit, run_on_threads(3)).unwrap();
+            assert_eq!(parallel_page.as_ref(), Some(&page));
             assert!(page.entries.len() + page.open_holds.len() <= limit);
             entries.extend(page.entries);
             open_holds.extend(page.open_holds);

@@ -10,6 +10,9 @@ use super::Service;
 use crate::Ports;
 use crate::activity::{ActivityReader, Boundary};
 
+/// A larger page is read at low priority. A smaller one is not worth a thread of its own.
+const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
+
 impl<P: Ports> Service<P> {
     /// Reads, linearizably, from 1 to `limit` entries of `bank` after `after_sequence`.
     pub async fn read_feed(
@@ -22,7 +25,11 @@ impl<P: Ports> Service<P> {
         let last_sequence = after_sequence.saturating_add(limit as u64);
         let page = self.read_activity(
             |boundary| boundary.get_entry_count(bank) > last_sequence,
-            |reader| reader.read_feed(bank, after_sequence, limit),
+            |reader| {
+                let read = || reader.read_feed(bank, after_sequence, limit);
+                let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
+                if is_large { self.ports.run_at_low_priority(read) } else { read() }
+            },
         )?;
         page.ok_or_else(|| {
             let cause =
@@ -55,13 +62,29 @@ impl<P: Ports> Service<P> {
     ) -> Result<StatementPage, ServiceError> {
         self.wait_until_current().await?;
         let last_height = cursor.last_height;
+        let run_workers = |work: &(dyn Fn() + Sync)| {
+            if limit > MAX_FOREGROUND_ITEM_COUNT {
+                return self.ports.run_workers(work);
+            }
+            work();
+            Ok(())
+        };
         let page = self.read_activity(
             |boundary| boundary.height >= last_height,
-            |reader| reader.read_statement(cursor, limit),
+            |reader| reader.read_statement(cursor, limit, run_workers),
         )?;
         page.ok_or_else(|| {
             ServiceError::NotFound("the cursor does not match this region's chain".to_owned())
         })
+    }
+
+    /// Runs `work`, such as the encoding of a page, at a priority below that of a local transfer.
+    pub fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> T + Send,
+    ) -> Result<T, ServiceError> {
+        (self.ports.run_at_low_priority(|| Ok(work())))
+            .map_err(|error| ServiceError::Unavailable(format!("cannot start a thread: {error}")))
     }
 
     /// Runs `work` once the index is current, or has a boundary that `is_sufficient`.
