@@ -33,16 +33,35 @@ pub struct StatementQuery {
     pub limit: Option<usize>,
 }
 
-/// What happened to a bank's accounts.
+impl FeedQuery {
+    pub(crate) fn format_path(&self) -> String {
+        let parameters = format_query([
+            ("cursor", format_value(&self.cursor)),
+            ("bank", format_value(&self.bank)),
+            ("limit", format_value(&self.limit)),
+        ]);
+        format!("/v1/events?{parameters}")
+    }
+}
+
+impl StatementQuery {
+    pub(crate) fn format_path(&self, id: &AccountId) -> Result<String, Error> {
+        let parameters = format_query([
+            ("from", format_value(&self.from)),
+            ("to", format_value(&self.to)),
+            ("direction", format_value(&self.direction)),
+            ("cursor", format_value(&self.cursor)),
+            ("limit", format_value(&self.limit)),
+        ]);
+        Ok(format!("{}/statement?{parameters}", format_account_path(id)?))
+    }
+}
+
+/// What happened to a bank's accounts. A [`Pager`](crate::Pager) reads many pages faster.
 impl Client {
     /// Reads the next events of a bank's accounts in `region`.
     pub async fn get_events(&self, region: &str, query: &FeedQuery) -> Result<FeedPage, Error> {
-        let parameters = format_query([
-            ("cursor", format_value(&query.cursor)),
-            ("bank", format_value(&query.bank)),
-            ("limit", format_value(&query.limit)),
-        ]);
-        self.send_large_read(region, format!("/v1/events?{parameters}")).await
+        self.send_large_read(region, query.format_path()).await
     }
 
     /// Reads one page of a statement from the account's region.
@@ -51,15 +70,7 @@ impl Client {
         id: &AccountId,
         query: &StatementQuery,
     ) -> Result<StatementPage, Error> {
-        let parameters = format_query([
-            ("from", format_value(&query.from)),
-            ("to", format_value(&query.to)),
-            ("direction", format_value(&query.direction)),
-            ("cursor", format_value(&query.cursor)),
-            ("limit", format_value(&query.limit)),
-        ]);
-        let path = format!("{}/statement?{parameters}", format_account_path(id)?);
-        self.send_large_read(id.get_region(), path).await
+        self.send_large_read(id.get_region(), query.format_path(id)?).await
     }
 }
 

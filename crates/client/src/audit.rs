@@ -77,10 +77,13 @@ impl Client {
         region: &str,
         path: String,
     ) -> Result<Reply, Error> {
-        let (path, body) = (parse_path(path)?, Bytes::new());
-        let call = Call { method: Method::GET, path, body, lane: Lane::Batch, is_write: false };
-        self.send_call(region, call).await
+        self.send_call(region, build_large_read(path)?).await
     }
+}
+
+pub(crate) fn build_large_read(path: String) -> Result<Call, Error> {
+    let (path, body) = (parse_path(path)?, Bytes::new());
+    Ok(Call { method: Method::GET, path, body, lane: Lane::Batch, is_write: false })
 }
 
 fn join_list(numbers: &[u64]) -> String {

@@ -123,11 +123,7 @@ impl Client {
         region: &str,
         call: Call,
     ) -> Result<Reply, Error> {
-        let body = self.execute_call(region, &call).await?;
-        serde_json::from_slice(&body).map_err(|error| {
-            let cause = format!("cannot decode the reply to {}: {error}", call.path);
-            if call.is_write { Error::OutcomeUnknown(cause) } else { Error::InvalidReply(cause) }
-        })
+        decode_reply(&call, &self.execute_call(region, &call).await?)
     }
 
     fn get_region(&self, name: &str) -> Result<&Region, Error> {
@@ -148,6 +144,18 @@ impl fmt::Debug for Client {
             .field("retries_enabled", &self.retries_enabled)
             .finish_non_exhaustive()
     }
+}
+
+pub(crate) fn decode_reply<Reply: DeserializeOwned>(
+    call: &Call,
+    body: &[u8],
+) -> Result<Reply, Error> {
+    // One check of the whole body is much faster than `from_slice`'s check of each string.
+    let text = str::from_utf8(body).map_err(serde::de::Error::custom);
+    text.and_then(serde_json::from_str).map_err(|error| {
+        let cause = format!("cannot decode the reply to {}: {error}", call.path);
+        if call.is_write { Error::OutcomeUnknown(cause) } else { Error::InvalidReply(cause) }
+    })
 }
 
 pub(crate) fn parse_path(path: String) -> Result<http::uri::PathAndQuery, Error> {

@@ -35,6 +35,7 @@ mod error;
 mod iso20022;
 mod members;
 mod operations;
+mod pager;
 mod region;
 mod retry;
 
@@ -43,4 +44,5 @@ pub use client::Client;
 pub use config::ClientConfig;
 pub use error::Error;
 pub use http::Method;
+pub use pager::Pager;
 pub use zledger_api as api;

@@ -5,7 +5,7 @@ use std::{fmt::Write, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use zledger_client::{
-    FeedQuery,
+    FeedQuery, Pager,
     api::{FeedEvent, MAX_PAGE_ITEMS},
 };
 
@@ -35,8 +35,9 @@ pub fn run(Arguments { bank, region, cursor, follow, options }: Arguments) -> Re
     run_to_completion(async {
         let (client, region) = options.open_sender_route(Some(bank), region).await?;
         let mut query = FeedQuery { cursor, bank: Some(bank), limit: Some(MAX_PAGE_ITEMS) };
+        let mut pager = Pager::new(&client, &region);
         loop {
-            let page = client.get_events(&region, &query).await?;
+            let page = pager.get_events(&query).await?;
             let mut text = String::new();
             for event in &page.events {
                 let line =

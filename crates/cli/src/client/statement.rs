@@ -7,7 +7,7 @@ use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
 use zledger_client::{
-    StatementQuery,
+    Pager, StatementQuery,
     api::{AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine},
 };
 use zledger_iso20022::Camt053Encoder;
@@ -55,8 +55,9 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
     let mut query =
         StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
     let (progress, mut entry_count) = (ProgressBar::new_spinner(), 0);
+    let mut pager = Pager::new(&client, account.get_region());
     loop {
-        let mut page = client.get_account_statement(&account, &query).await?;
+        let mut page = pager.get_account_statement(&account, &query).await?;
         let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
         entry_count += page.entries.len();
         let mut output = Vec::new();
