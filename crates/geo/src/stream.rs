@@ -26,12 +26,13 @@ struct Profile {
 
 /// The window of holds is 1.5 times the bandwidth-delay product of 1 Gbit/s and 250 ms. Outcomes
 /// are small, and skip the queue of holds so that a drain does not delay the opposite direction.
-fn get_profile(stream: Stream) -> Profile {
+/// Live holds skip it too.
+fn get_profile(stream: Stream, is_live: bool) -> Profile {
     match stream {
-        Stream::Holds => {
+        Stream::Holds if !is_live => {
             Profile { lane: Lane::Bulk, range_bytes: 128 << 10, window_bytes: 48 << 20 }
         }
-        Stream::Outcomes => {
+        Stream::Holds | Stream::Outcomes => {
             Profile { lane: Lane::Control, range_bytes: 32 << 10, window_bytes: 4 << 20 }
         }
     }

@@ -45,7 +45,8 @@ struct ChannelDraft {
 impl Ledger {
     /// Starts the report of `bank`, or of all banks. Its cost depends on the number of rows alone.
     pub fn draft_bank_report(&self, bank: Option<BankId>) -> BankReportDraft {
-        let channels = self.relations.channels.iter();
+        // The report omits the live lane.
+        let channels = self.relations.channels.iter().take(self.genesis.regions().len());
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,

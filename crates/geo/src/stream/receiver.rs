@@ -7,8 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
 use zledger_types::{
-    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, MAX_PARCEL_SIZE, Now, Parcel,
-    ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
+    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, HoldParcel, MAX_PARCEL_SIZE, Now,
+    OutcomeParcel, Parcel, ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
+    tag_sequence,
 };
 
 use super::get_profile;
@@ -29,8 +30,12 @@ const MAX_HEAD_COUNT: usize = 8192;
 
 /// Outlives sessions, so that a reconnect loses nothing that was received.
 pub(crate) struct StreamReceiver {
+    /// The channel id in the peer's tables.
     region: RegionId,
     peer: RegionId,
+    /// The channel id in this region's tables.
+    channel: RegionId,
+    is_live: bool,
     stream: Stream,
     epoch: Epoch,
     /// Proven heads, by the size of the stream's tree.
@@ -61,15 +66,20 @@ impl StreamReceiver {
     pub fn new(
         (region, peer): (RegionId, RegionId),
         stream: Stream,
+        is_live: bool,
         view: &RegionView,
         epoch: Epoch,
     ) -> Self {
-        let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
-        let view = &view.peers[peer.index()];
+        let [region, channel] =
+            [region, peer].map(|it| it.to_channel(is_live, view.get_region_count()));
+        let totals = StreamTotals::new(channel, stream, &view.channels[channel.index()]);
+        let view = &view.peers[channel.index()];
         let (parcel_count, next_sequence) = get_applied_counts(view, stream);
         let mut receiver = Self {
             region,
             peer,
+            channel,
+            is_live,
             stream,
             epoch,
             heads: BTreeMap::new(),
@@ -103,7 +113,9 @@ impl StreamReceiver {
         StreamCursor {
             epoch: self.epoch,
             next_index: self.received_count,
-            window_bytes: get_profile(self.stream).window_bytes.saturating_sub(self.queued_bytes),
+            window_bytes: get_profile(self.stream, self.is_live)
+                .window_bytes
+                .saturating_sub(self.queued_bytes),
         }
     }
 
@@ -123,7 +135,7 @@ impl StreamReceiver {
 
     pub fn handle_range(&mut self, range: ParcelRange) {
         let cost = range.get_window_cost();
-        let capacity = get_profile(self.stream).window_bytes + MAX_RANGE_BYTES;
+        let capacity = get_profile(self.stream, self.is_live).window_bytes + MAX_RANGE_BYTES;
         if range.first_index > self.received_count {
             if range.epoch == self.epoch {
                 self.epoch = self.epoch.wrapping_add(1);
@@ -163,7 +175,7 @@ impl StreamReceiver {
                     break;
                 }
             };
-            let (end_sequence, key) = (parcel.get_sequences().end, (self.peer, self.stream));
+            let (end_sequence, key) = (parcel.get_sequences().end, (self.channel, self.stream));
             if end_sequence > max_sequence {
                 break;
             }
@@ -179,9 +191,14 @@ impl StreamReceiver {
                 break;
             }
             (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
+            let first_sequence = tag_sequence(parcel.get_sequences().start, self.is_live);
             outputs.push(GatewayOutput::Propose(match parcel {
-                Parcel::Holds(parcel) => Command::DeliverHolds(self.peer, parcel),
-                Parcel::Outcomes(parcel) => Command::DeliverOutcomes(self.peer, parcel),
+                Parcel::Holds(parcel) => {
+                    Command::DeliverHolds(self.peer, HoldParcel { first_sequence, ..parcel })
+                }
+                Parcel::Outcomes(parcel) => {
+                    Command::DeliverOutcomes(self.peer, OutcomeParcel { first_sequence, ..parcel })
+                }
             }));
         }
         Ok(())

@@ -5,7 +5,8 @@ use std::ops::Range;
 use zledger_state::CommandResult;
 use zledger_types::{
     AccountAction, AccountEntry, AccountId, Amount, Command, Currency, Direction, EntryKind, Event,
-    Outcome, Position, Reason, RegionId, Request, Transfer, TransferId,
+    MAX_REGION_COUNT, Outcome, Position, Reason, RegionId, Request, Transfer, TransferId,
+    locate_hold,
 };
 
 use super::ChannelCounts;
@@ -132,12 +133,15 @@ pub(super) fn visit_activity(block: &ExecutedBlock, mut visit: impl FnMut(Activi
         }
         Event::Release { destination, first_sequence, count } => {
             let position = Position { height: block.height(), index };
+            let (destination, first_sequence) =
+                locate_hold(destination, first_sequence, MAX_REGION_COUNT);
             let sequences = first_sequence..first_sequence.saturating_add(count.into());
             visit(Activity::Release(Release { position, destination, sequences }));
         }
         Event::Refund { sequence, transfer, reason } => {
             let entry = BorrowedEntry::for_transfer(EntryKind::Refund, index, &transfer);
-            let hold = Some((transfer.credit_account.region(), sequence));
+            let hold =
+                Some(locate_hold(transfer.credit_account.region(), sequence, MAX_REGION_COUNT));
             visit(Activity::Entry(BorrowedEntry { hold, reason: Some(reason), ..entry }));
         }
         Event::Control(_) => {}
@@ -180,7 +184,11 @@ fn visit_request(
                     visit(create_entry(EntryKind::Credit));
                 }
                 Outcome::Held { sequence } => {
-                    let hold = Some((transfer.credit_account.region(), sequence));
+                    let hold = Some(locate_hold(
+                        transfer.credit_account.region(),
+                        sequence,
+                        MAX_REGION_COUNT,
+                    ));
                     visit(BorrowedEntry { hold, ..create_entry(EntryKind::Hold) });
                 }
                 Outcome::Rejected(reason) => {
