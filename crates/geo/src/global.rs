@@ -82,7 +82,7 @@ impl<S: GatewayStore> GlobalMember<S> {
     pub fn new(region: RegionId, seed: u64, store: S, view: Arc<RegionView>) -> io::Result<Self> {
         let config = Config {
             member: region.0,
-            member_count: view.get_region_count() as u8,
+            member_count: view.peers.len() as u8,
             heartbeat_ticks: HEARTBEAT_TICKS,
             election_ticks: ELECTION_TICKS,
             max_message_bytes: MAX_MESSAGE_BYTES,
@@ -103,7 +103,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             last_index: commit_index + uncommitted.len() as u64,
             applied_index: commit_index,
         };
-        let reachability = vec![false; view.get_region_count()];
+        let reachability = vec![false; view.peers.len()];
         let log = GlobalLog::new(store, view);
         Ok(Self {
             region,

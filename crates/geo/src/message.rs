@@ -16,26 +16,17 @@ use crate::members::MemberCursor;
 /// from the reported cursor. Data echoes it, so that one gap causes one restart.
 pub(crate) type Epoch = u32;
 
-/// The blocks, and both streams of both lanes.
-pub(crate) const TREE_COUNT: usize = 5;
-
 /// The sizes of the trees that [`list_trees`] names. The first is the height.
-pub(crate) type TreeSizes = [u64; TREE_COUNT];
+pub(crate) type TreeSizes = [u64; 3];
 
 /// Returns the trees of a region's heads that `recipient` follows.
-pub(crate) fn list_trees(head: &Head, recipient: RegionId) -> [Tree; TREE_COUNT] {
-    let live = recipient.to_channel(true, head.get_region_count());
-    [
-        Tree::Blocks,
-        Tree::Stream(recipient, Stream::Holds),
-        Tree::Stream(recipient, Stream::Outcomes),
-        Tree::Stream(live, Stream::Holds),
-        Tree::Stream(live, Stream::Outcomes),
-    ]
+pub(crate) fn list_trees(recipient: RegionId) -> [Tree; 3] {
+    let get_tree = |stream| Tree::Stream(recipient, stream);
+    [Tree::Blocks, get_tree(Stream::Holds), get_tree(Stream::Outcomes)]
 }
 
 pub(crate) fn get_tree_sizes(head: &Head, recipient: RegionId) -> TreeSizes {
-    list_trees(head, recipient).map(|tree| head.get_tree(tree).unwrap_or_default().size)
+    list_trees(recipient).map(|tree| head.get_tree(tree).unwrap_or_default().size)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,8 +67,6 @@ pub(crate) struct Report {
     pub heads: HeadCursor,
     pub holds: StreamCursor,
     pub outcomes: StreamCursor,
-    pub live_holds: StreamCursor,
-    pub live_outcomes: StreamCursor,
     pub routes: Advertisement,
 }
 
@@ -119,7 +108,7 @@ pub(crate) struct HeadUpdate {
     pub base_height: u64,
     /// For each of [`list_trees`], the proof from the head at `base_height`. It is absent unless
     /// the tree has grown from a size above 0.
-    pub proofs: [Option<PrefixProof>; TREE_COUNT],
+    pub proofs: [Option<PrefixProof>; 3],
     /// The heads of third regions that `head` depends on, less those sent earlier in the epoch.
     pub dependencies: Vec<Arc<CertifiedHead>>,
 }
@@ -138,7 +127,6 @@ pub(crate) struct ConsistencyProof {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ParcelRange {
     pub stream: Stream,
-    pub is_live: bool,
     pub epoch: Epoch,
     pub first_index: u64,
     /// The size of the stream's tree in the head that `proof` refers to.

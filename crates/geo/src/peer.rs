@@ -39,10 +39,6 @@ pub(crate) struct Peer {
     pub link: LinkMonitor,
     holds: StreamReceiver,
     outcomes: StreamReceiver,
-    /// The channel id of the live lane.
-    live_id: RegionId,
-    live_holds: StreamReceiver,
-    live_outcomes: StreamReceiver,
     throttle: DrainThrottle,
     /// A flush's target count, and the size of the smallest known tree of holds that covers it.
     flush_extent: (u64, u64),
@@ -64,13 +60,11 @@ struct Session {
 struct Senders {
     /// The incarnation and number of the last status received.
     status_id: (u64, u64),
-    /// The epochs of its heads, holds and outcomes, then those of the live lane.
-    epochs: [Epoch; 5],
+    /// The epochs of its heads, holds and outcomes.
+    epochs: [Epoch; 3],
     heads: HeadSender,
     holds: StreamSender,
     outcomes: StreamSender,
-    live_holds: StreamSender,
-    live_outcomes: StreamSender,
 }
 
 impl Peer {
@@ -81,20 +75,16 @@ impl Peer {
         view: &RegionView,
         now: Now,
     ) -> Self {
-        let create_receiver = |stream, is_live| {
-            StreamReceiver::new((region, id), stream, is_live, view, incarnation as Epoch)
-        };
+        let create_receiver =
+            |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
         Self {
             region,
             id,
             incarnation,
             status_number: 0,
             link: LinkMonitor::new(settings, view.peers[id.index()].link, now),
-            holds: create_receiver(Stream::Holds, false),
-            outcomes: create_receiver(Stream::Outcomes, false),
-            live_id: id.to_channel(true, view.get_region_count()),
-            live_holds: create_receiver(Stream::Holds, true),
-            live_outcomes: create_receiver(Stream::Outcomes, true),
+            holds: create_receiver(Stream::Holds),
+            outcomes: create_receiver(Stream::Outcomes),
             throttle: DrainThrottle::default(),
             flush_extent: (0, 0),
             session: None,
@@ -105,8 +95,6 @@ impl Peer {
         self.session = Some(Session::default());
         self.holds.open_session();
         self.outcomes.open_session();
-        self.live_holds.open_session();
-        self.live_outcomes.open_session();
         self.link.handle_connected(now);
     }
 
@@ -119,13 +107,7 @@ impl Peer {
     pub fn handle_status(&mut self, now: Now, status: Status) -> Option<Advertisement> {
         let Status { incarnation, number, report } = status;
         let Session { senders, restarts, .. } = self.session.as_mut()?;
-        let epochs = [
-            report.heads.epoch,
-            report.holds.epoch,
-            report.outcomes.epoch,
-            report.live_holds.epoch,
-            report.live_outcomes.epoch,
-        ];
+        let epochs = [report.heads.epoch, report.holds.epoch, report.outcomes.epoch];
         let current = senders.as_mut().filter(|senders| senders.status_id.0 == incarnation);
         if current.as_ref().is_some_and(|senders| number <= senders.status_id.1) {
             return None;
@@ -138,19 +120,14 @@ impl Peer {
                 senders.heads.handle_cursor(&report.heads);
                 senders.holds.handle_cursor(report.holds);
                 senders.outcomes.handle_cursor(report.outcomes);
-                senders.live_holds.handle_cursor(report.live_holds);
-                senders.live_outcomes.handle_cursor(report.live_outcomes);
             }
             None => {
-                let (main, live) = ((self.id, self.id), (self.id, self.live_id));
                 *senders = Some(Senders {
                     status_id: (incarnation, number),
                     epochs,
                     heads: HeadSender::new(self.region, self.id, &report.heads),
-                    holds: StreamSender::new(main, Stream::Holds, report.holds),
-                    outcomes: StreamSender::new(main, Stream::Outcomes, report.outcomes),
-                    live_holds: StreamSender::new(live, Stream::Holds, report.live_holds),
-                    live_outcomes: StreamSender::new(live, Stream::Outcomes, report.live_outcomes),
+                    holds: StreamSender::new(self.id, Stream::Holds, report.holds),
+                    outcomes: StreamSender::new(self.id, Stream::Outcomes, report.outcomes),
                 });
             }
         }
@@ -160,14 +137,10 @@ impl Peer {
     pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
         self.holds.handle_proven_head(certified);
         self.outcomes.handle_proven_head(certified);
-        self.live_holds.handle_proven_head(certified);
-        self.live_outcomes.handle_proven_head(certified);
     }
 
     pub fn handle_range(&mut self, range: ParcelRange) {
         match range.stream {
-            Stream::Holds if range.is_live => self.live_holds.handle_range(range),
-            Stream::Outcomes if range.is_live => self.live_outcomes.handle_range(range),
             Stream::Holds => self.holds.handle_range(range),
             Stream::Outcomes => self.outcomes.handle_range(range),
         }
@@ -187,24 +160,14 @@ impl Peer {
             self.link.set_settings(settings);
         }
         let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
-        let (view, live_view) = (&view.peers[self.id.index()], &view.peers[self.live_id.index()]);
+        let view = &view.peers[self.id.index()];
         if let Some(state) = self.link.poll_state(now, view) {
             tracing::info!(peer = %self.id, ?state, "link state changed");
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
         // The state machine ignores an outcome of a hold that is not sealed.
         let own_head = cut.get_head(self.region);
-        let [sealed_count, live_sealed_count] = [self.id, self.live_id]
-            .map(|id| own_head.map_or(0, |head| head.channels[id.index()].sent_count));
-        self.live_outcomes.poll_deliveries(
-            now,
-            live_view,
-            live_sealed_count,
-            store,
-            heads,
-            outputs,
-        )?;
-        self.live_holds.poll_deliveries(now, live_view, u64::MAX, store, heads, outputs)?;
+        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         self.outcomes.poll_deliveries(now, view, sealed_count, store, heads, outputs)?;
         let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
         self.holds.poll_deliveries(now, view, max_sequence, store, heads, outputs)
@@ -245,10 +208,6 @@ impl Peer {
     ) -> io::Result<()> {
         let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
         let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
-        // The link mode does not gate the live lane.
-        let ChannelSummary { holds, outcomes, .. } = &head.channels[self.live_id.index()];
-        senders.live_outcomes.poll_ranges(now, (outcomes.size, outcomes.size), store, outputs)?;
-        senders.live_holds.poll_ranges(now, (holds.size, holds.size), store, outputs)?;
         let summary = &head.channels[self.id.index()];
         let outcome_count = summary.outcomes.size;
         senders.outcomes.poll_ranges(now, (outcome_count, outcome_count), store, outputs)?;
@@ -275,8 +234,6 @@ impl Peer {
             heads: heads.get_cursor(self.id),
             holds: self.holds.get_cursor(),
             outcomes: self.outcomes.get_cursor(),
-            live_holds: self.live_holds.get_cursor(),
-            live_outcomes: self.live_outcomes.get_cursor(),
             routes: create_advertisement(),
         };
         let is_changed = last_report.as_ref().is_none_or(|(last, _)| *last != report);

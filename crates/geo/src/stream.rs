@@ -26,13 +26,12 @@ struct Profile {
 
 /// The window of holds is 1.5 times the bandwidth-delay product of 1 Gbit/s and 250 ms. Outcomes
 /// are small, and skip the queue of holds so that a drain does not delay the opposite direction.
-/// Live holds skip it too.
-fn get_profile(stream: Stream, is_live: bool) -> Profile {
+fn get_profile(stream: Stream) -> Profile {
     match stream {
-        Stream::Holds if !is_live => {
+        Stream::Holds => {
             Profile { lane: Lane::Bulk, range_bytes: 128 << 10, window_bytes: 48 << 20 }
         }
-        Stream::Holds | Stream::Outcomes => {
+        Stream::Outcomes => {
             Profile { lane: Lane::Control, range_bytes: 32 << 10, window_bytes: 4 << 20 }
         }
     }

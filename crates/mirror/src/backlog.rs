@@ -15,11 +15,8 @@ pub struct BacklogMonitor {
 
 impl BacklogMonitor {
     pub fn handle_view(&mut self, now_ms: u64, region: RegionId, view: &RegionView) {
-        let is_replaying = view
-            .peers
-            .iter()
-            .take(view.get_region_count())
-            .any(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
+        let is_replaying =
+            view.peers.iter().any(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
         self.replaying_since_ms = is_replaying.then(|| self.replaying_since_ms.unwrap_or(now_ms));
     }
 

@@ -45,8 +45,7 @@ struct ChannelDraft {
 impl Ledger {
     /// Starts the report of `bank`, or of all banks. Its cost depends on the number of rows alone.
     pub fn draft_bank_report(&self, bank: Option<BankId>) -> BankReportDraft {
-        // The report omits the live lane.
-        let channels = self.relations.channels.iter().take(self.genesis.regions().len());
+        let channels = self.relations.channels.iter();
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,

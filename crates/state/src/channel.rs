@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, ChannelView, Currency, Flows, HoldParcel, LinkMode, MAX_PARCEL_SIZE,
-    OutcomeParcel, OutgoingCursors, PeerView, Refusal, RegionId, Stream, Transfer, tag_sequence,
-    untag_sequence,
+    ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
+    OutgoingCursors, PeerView, Refusal, RegionId, Stream, Transfer,
 };
 
 use crate::bank_counters::BankCounters;
@@ -22,12 +21,8 @@ use crate::{CommandResult, Outbox};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Channel {
-    /// The id of this channel in the peer's tables.
     region: RegionId,
-    /// The id of this channel in this region's tables.
     peer: RegionId,
-    /// This region and the peer region.
-    endpoints: (RegionId, RegionId),
     pub view: PeerView,
     flows: BTreeMap<Currency, Flows>,
     banks: BankCounters,
@@ -43,11 +38,10 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub fn new(region: RegionId, peer: RegionId, is_live: bool, region_count: usize) -> Self {
+    pub fn new(region: RegionId, peer: RegionId) -> Self {
         Self {
-            region: region.to_channel(is_live, region_count),
-            peer: peer.to_channel(is_live, region_count),
-            endpoints: (region, peer),
+            region,
+            peer,
             view: PeerView::default(),
             flows: BTreeMap::new(),
             banks: BankCounters::default(),
@@ -64,15 +58,6 @@ impl Channel {
     pub fn has_consistent_counters(&self) -> bool {
         let open_count = self.view.sent_count.checked_sub(self.view.resolved_count);
         open_count.is_some_and(|count| self.banks.has_open_count(count))
-    }
-
-    /// Returns whether the link is reconciling or flushing, so that new holds take the live lane.
-    pub fn is_draining(&self) -> bool {
-        match self.view.link.mode {
-            LinkMode::Connected => false,
-            LinkMode::Autonomous => self.view.resolved_count < self.view.link.target_count,
-            LinkMode::Reconciling => true,
-        }
     }
 
     pub fn resolving_index(&self) -> u64 {
@@ -110,7 +95,7 @@ impl Channel {
         }
     }
 
-    /// Numbers a transfer whose money is held, and returns its tagged sequence number.
+    /// Numbers a transfer whose money is held, and returns its sequence number.
     pub fn send(
         &mut self,
         transfer: &Transfer,
@@ -129,7 +114,7 @@ impl Channel {
         if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
             self.close_holds(outbox)?;
         }
-        Ok(tag_sequence(sequence, self.peer != self.endpoints.1))
+        Ok(sequence)
     }
 
     /// Credits or refuses each transfer of the peer's `parcel`.
@@ -140,10 +125,13 @@ impl Channel {
         books: &mut Books,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
-        let first_sequence = untag_sequence(parcel.first_sequence);
-        let is_next = first_sequence == self.view.decided_count
-            && self.is_covered(|peer| peer.sent_count, first_sequence, parcel.transfers.len())
-            && parcel.is_valid(self.endpoints.1, self.endpoints.0);
+        let is_next = parcel.first_sequence == self.view.decided_count
+            && self.is_covered(
+                |peer| peer.sent_count,
+                parcel.first_sequence,
+                parcel.transfers.len(),
+            )
+            && parcel.is_valid(self.peer, self.region);
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
@@ -177,10 +165,9 @@ impl Channel {
         books: &mut Books,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let first_sequence = untag_sequence(parcel.first_sequence);
-        let is_next = first_sequence == self.view.resolved_count
-            && self.is_covered(|peer| peer.decided_count, first_sequence, parcel.count as _)
-            && first_sequence + u64::from(parcel.count) <= self.open_holds.first_sequence
+        let is_next = parcel.first_sequence == self.view.resolved_count
+            && self.is_covered(|peer| peer.decided_count, parcel.first_sequence, parcel.count as _)
+            && parcel.first_sequence + u64::from(parcel.count) <= self.open_holds.first_sequence
             && parcel.is_valid();
         if !is_next {
             return Ok(CommandResult::Ignored);

@@ -10,7 +10,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
     BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
-    Request, Transfer, is_live_sequence,
+    Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -203,9 +203,7 @@ impl Ledger {
     }
 
     fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
-        let peer = transfer.credit_account.region();
-        let is_live = self.relations.get_channel(peer, false).is_some_and(|it| it.is_draining());
-        let Some(channel) = self.relations.get_channel(peer, is_live) else {
+        let Some(channel) = self.relations.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
         Ok(match self.books.hold(transfer) {
@@ -224,12 +222,10 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (books, relations) = (&mut self.books, &mut self.relations);
         let result = match command {
-            Command::DeliverHolds(peer, parcel) => (relations
-                .get_channel(*peer, is_live_sequence(parcel.first_sequence)))
-            .map(|channel| channel.deliver_holds(parcel, self.chain.time_ms, books, outbox)),
-            Command::DeliverOutcomes(peer, parcel) => (relations
-                .get_channel(*peer, is_live_sequence(parcel.first_sequence)))
-            .map(|channel| channel.deliver_outcomes(parcel, books, outbox)),
+            Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer))
+                .map(|channel| channel.deliver_holds(parcel, self.chain.time_ms, books, outbox)),
+            Command::DeliverOutcomes(peer, parcel) => (relations.get_channel(*peer))
+                .map(|channel| channel.deliver_outcomes(parcel, books, outbox)),
             Command::Control(control) => (relations.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
         };

@@ -16,7 +16,7 @@ use crate::channel::Channel;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Relations {
     pub region: RegionId,
-    /// One per channel id. The region's own stay empty.
+    /// One per region. The region's own stays empty.
     pub channels: Vec<Channel>,
     pub foreign_heads: Cut,
     pub global: GlobalState,
@@ -28,13 +28,9 @@ pub(crate) struct Relations {
 
 impl Relations {
     pub fn new(genesis: &Genesis, region: RegionId) -> Self {
-        let region_count = genesis.regions().len();
-        let create_lane = |is_live| {
-            genesis.region_ids().map(move |peer| Channel::new(region, peer, is_live, region_count))
-        };
         Self {
             region,
-            channels: create_lane(false).chain(create_lane(true)).collect(),
+            channels: genesis.region_ids().map(|peer| Channel::new(region, peer)).collect(),
             foreign_heads: Cut::new(genesis.regions().len()),
             global: GlobalState::default(),
             checkpoint_tree: Frontier::default(),
@@ -44,11 +40,9 @@ impl Relations {
         }
     }
 
-    /// Returns a channel with `peer`, unless that is this region or no region.
-    pub fn get_channel(&mut self, peer: RegionId, is_live: bool) -> Option<&mut Channel> {
-        let region_count = self.foreign_heads.0.len();
-        let is_peer = peer != self.region && peer.index() < region_count;
-        is_peer.then(|| &mut self.channels[peer.to_channel(is_live, region_count).index()])
+    /// Returns the channel with `peer`, unless that is this region or no region.
+    pub fn get_channel(&mut self, peer: RegionId) -> Option<&mut Channel> {
+        self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
@@ -62,9 +56,7 @@ impl Relations {
     ) -> Option<()> {
         match control {
             Control::RecordHeads { head, dependencies } => self.record_heads(head, dependencies)?,
-            Control::SetLinkState(peer, state) => {
-                self.get_channel(*peer, false)?.view.link = *state
-            }
+            Control::SetLinkState(peer, state) => self.get_channel(*peer)?.view.link = *state,
             Control::WriteGlobalLog { term, vote, first_index, entries } => {
                 self.write_global_entries(*first_index, entries)?;
                 (self.global.term, self.global.vote) = (*term, *vote);
@@ -83,12 +75,8 @@ impl Relations {
                 Arc::make_mut(&mut self.membership).record_set(endorsed)?
             }
             Control::RaiseAlarm(alarm) => {
-                for lane in self.channels.chunks_mut(self.foreign_heads.0.len()) {
-                    lane.get_mut(alarm.region.index())?
-                        .view
-                        .alarm
-                        .get_or_insert_with(|| alarm.clone());
-                }
+                let channel = self.channels.get_mut(alarm.region.index())?;
+                channel.view.alarm.get_or_insert_with(|| alarm.clone());
             }
         }
         Some(())
@@ -99,11 +87,9 @@ impl Relations {
         head: &Arc<CertifiedHead>,
         dependencies: &[Arc<CertifiedHead>],
     ) -> Option<()> {
-        for is_live in [false, true] {
-            let anchor = &mut self.get_channel(head.head.region, is_live)?.view.anchor;
-            if anchor.as_ref().is_none_or(|anchor| anchor.head.height() < head.head.height()) {
-                *anchor = Some(head.clone());
-            }
+        let anchor = &mut self.get_channel(head.head.region)?.view.anchor;
+        if anchor.as_ref().is_none_or(|anchor| anchor.head.height() < head.head.height()) {
+            *anchor = Some(head.clone());
         }
         for certified in dependencies.iter().chain([head]) {
             if certified.head.region != self.region {

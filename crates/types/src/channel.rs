@@ -110,9 +110,7 @@ impl Parcel {
             Stream::Outcomes => Self::Outcomes(OutcomeParcel::decode(bytes).ok()?),
         };
         let is_valid = match &parcel {
-            Self::Holds(holds) => {
-                holds.is_valid(head.region, peer.split_channel(head.get_region_count()).0)
-            }
+            Self::Holds(holds) => holds.is_valid(head.region, peer),
             Self::Outcomes(outcomes) => outcomes.is_valid(),
         };
         let limit = head.channels.get(peer.index())?.get_count(stream);

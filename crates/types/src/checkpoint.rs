@@ -6,9 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{
-    CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, LANE_COUNT, RegionId, Tally,
-};
+use crate::{CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, RegionId, Tally};
 
 /// One certified head per region, indexed by region. A region without one is at its empty state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,23 +55,6 @@ pub struct Reconciliation {
     pub corridors: Vec<Corridor>,
     /// The regions that `totals` and `corridors` omit. See [`Cut::reconcile`].
     pub excluded_regions: Vec<RegionId>,
-}
-
-impl Reconciliation {
-    /// Adds `lane` to the corridor with the same regions and currency, or appends it.
-    fn add_corridor(&mut self, lane: Corridor) {
-        let get_key = |it: &Corridor| (it.source, it.destination, it.currency);
-        let Some(sum) = self.corridors.iter_mut().find(|it| get_key(it) == get_key(&lane)) else {
-            return self.corridors.push(lane);
-        };
-        let sums = [&mut sum.sent, &mut sum.credited, &mut sum.refunded, &mut sum.open];
-        for (sum, tally) in
-            sums.into_iter().zip([lane.sent, lane.credited, lane.refunded, lane.open])
-        {
-            sum.count = sum.count.saturating_add(tally.count);
-            sum.amount = sum.amount.saturating_add(tally.amount);
-        }
-    }
 }
 
 /// The equation that a [`Cut`] violates.
@@ -154,14 +135,12 @@ impl Cut {
             Reconciliation { excluded_regions: excluded.to_vec(), ..Default::default() };
         for (region, head) in regions().filter_map(|region| Some((region, self.get_head(region)?)))
         {
-            if head.region != region || head.channels.len() != LANE_COUNT * self.0.len() {
+            if head.region != region || head.channels.len() != self.0.len() {
                 return Err(CutError::Shape { region });
             }
             check_held(head)?;
             for peer in excluded {
-                for channel in [false, true].map(|is_live| peer.to_channel(is_live, self.0.len())) {
-                    add_external_flows(&head.channels[channel.index()], &mut books);
-                }
+                add_external_flows(&head.channels[peer.index()], &mut books);
             }
             for (currency, regional) in &head.totals {
                 let totals = books.totals.entry(*currency).or_default();
@@ -172,10 +151,7 @@ impl Cut {
             }
         }
         for (from, to) in regions().flat_map(|from| regions().map(move |to| (from, to))) {
-            for is_live in [false, true] {
-                self.add_corridors(from, to, is_live, &mut books)
-                    .ok_or(CutError::Inconsistent { from, to })?;
-            }
+            self.add_corridors(from, to, &mut books).ok_or(CutError::Inconsistent { from, to })?;
         }
         for (&currency, totals) in &books.totals {
             let supply = totals.issued.checked_sub(totals.redeemed);
@@ -191,13 +167,11 @@ impl Cut {
         &self,
         source: RegionId,
         destination: RegionId,
-        is_live: bool,
         books: &mut Reconciliation,
     ) -> Option<()> {
         let empty = ChannelSummary::default();
         let get_side = |region, peer: RegionId| {
-            let channel = peer.to_channel(is_live, self.0.len());
-            self.get_head(region).map_or(&empty, |head| &head.channels[channel.index()])
+            self.get_head(region).map_or(&empty, |head| &head.channels[peer.index()])
         };
         let (sender, receiver) = (get_side(source, destination), get_side(destination, source));
         if !(sender.resolved_count..=sender.sent_count).contains(&receiver.decided_count) {
@@ -216,7 +190,7 @@ impl Cut {
                 totals.in_flight = totals.in_flight.saturating_add(open.amount);
                 let corridor =
                     Corridor { source, destination, currency, sent, credited, refunded, open };
-                books.add_corridor(corridor);
+                books.corridors.push(corridor);
             }
         }
         Some(())

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    ChannelSummary, Currency, Flows, Genesis, LANE_COUNT, RegionId, ReplicaSignature,
-    SignatureError, Stream, TreeHead,
+    ChannelSummary, Currency, Flows, Genesis, RegionId, ReplicaSignature, SignatureError, Stream,
+    TreeHead,
 };
 
 /// The money of one currency in one region, in minor units.
@@ -37,7 +37,7 @@ pub struct Head {
     pub accounts_height: u64,
     /// The region's money.
     pub totals: BTreeMap<Currency, Totals>,
-    /// One summary per channel id. The region's own are empty.
+    /// One summary per region. The region's own is empty.
     pub channels: Vec<ChannelSummary>,
     /// The tree of the checkpoints that the region knows.
     pub checkpoints: TreeHead,
@@ -53,11 +53,6 @@ impl Head {
         self.blocks.size
     }
 
-    /// Returns the number of regions.
-    pub fn get_region_count(&self) -> usize {
-        self.channels.len() / LANE_COUNT
-    }
-
     /// Returns the size and root of `tree`, or `None` if it names no region.
     pub fn get_tree(&self, tree: Tree) -> Option<TreeHead> {
         match tree {
@@ -67,17 +62,14 @@ impl Head {
         }
     }
 
-    /// Returns whether the head has two lanes per region, and accounts for all of its region's
+    /// Returns whether the head has one channel per region, and accounts for all of its region's
     /// money. Any consistent cut of such heads conserves money.
     pub fn is_valid(&self, region_count: usize) -> bool {
         let is_unused = |own: &ChannelSummary| {
             *own == ChannelSummary { is_stopped: own.is_stopped, ..Default::default() }
         };
-        self.channels.len() == LANE_COUNT * region_count
-            && [false, true].into_iter().all(|is_live| {
-                let own = self.region.to_channel(is_live, region_count);
-                self.channels.get(own.index()).is_some_and(is_unused)
-            })
+        self.channels.len() == region_count
+            && self.channels.get(self.region.index()).is_some_and(is_unused)
             && self.list_currencies().all(|currency| {
                 self.is_held_correct(currency) && self.is_balanced(currency) == Some(true)
             })

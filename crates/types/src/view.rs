@@ -15,9 +15,9 @@ use crate::{
 pub struct RegionView {
     /// The height of that block.
     pub height: u64,
-    /// One row per channel id. The region's own are empty, apart from an alarm about itself.
+    /// One row per region. The region's own is empty, apart from an alarm about itself.
     pub peers: Vec<PeerView>,
-    /// One row per channel id, like `peers`.
+    /// One row per region, like `peers`.
     pub channels: Vec<ChannelView>,
     /// The highest recorded head of every other region. With any head of this region at `height`
     /// added, it is a consistent cut.
@@ -30,13 +30,6 @@ pub struct RegionView {
     pub administration: Arc<Administration>,
     /// The replicas and keys of all regions.
     pub membership: Arc<Membership>,
-}
-
-impl RegionView {
-    /// Returns the number of regions.
-    pub fn get_region_count(&self) -> usize {
-        self.foreign_heads.0.len()
-    }
 }
 
 /// The cursors and link state for one other region.

@@ -1,9 +1,8 @@
 //! Measures when cross-region transfers become final at their source, by polling a sample.
 //!
 //! The polls must not become a load of their own. The sample comes from one bank at a time, so one
-//! lookup covers it. A lane resolves its transfers in order, so the oldest few of each destination
-//! are looked up, and more only while they keep turning out final. A client does not know the lane
-//! of a transfer, so the recent samples, which may overtake the oldest, are looked up too.
+//! lookup covers it. A channel resolves its transfers in order, so only the oldest few of each
+//! destination are looked up, and more only while they keep turning out final.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,8 +17,6 @@ const MIN_SAMPLE_INTERVAL: Timestamp = 5000;
 const MAX_PENDING_PER_DESTINATION: usize = 65_536;
 const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 256;
-/// A sample that overtakes older ones later than this counts as final only when they do.
-const MAX_RECENT_AGE: Timestamp = 3_000_000;
 /// After the load stops, polling ends once no sample has become final for this long.
 const STOP_TIMEOUT: Timestamp = 2_000_000;
 
@@ -74,7 +71,7 @@ impl FinalityProbe {
         let clock = session.context.clock;
         let (mut window, mut deadline) = (MIN_WINDOW, 0);
         loop {
-            let oldest = self.list_candidates(window, clock.read_time());
+            let oldest = self.list_oldest(window);
             let final_count =
                 if oldest.is_empty() { 0 } else { self.poll_once(session, &oldest).await };
             if final_count > 0 || !is_stopped() {
@@ -88,19 +85,13 @@ impl FinalityProbe {
             window = (MIN_WINDOW + 2 * final_count).min(MAX_WINDOW);
         }
         // What never became final has taken at least until now.
-        for pending in self.list_candidates(usize::MAX, 0) {
+        for pending in self.list_oldest(usize::MAX) {
             record_sample(session, &pending, clock.read_time());
         }
     }
 
-    /// Returns the oldest `count` samples of each destination, and those that are recent at `now`.
-    fn list_candidates(&self, count: usize, now: Timestamp) -> Vec<Pending> {
-        let samples = self.0.lock();
-        let indexed = samples.queues.iter().flat_map(|queue| queue.iter().enumerate());
-        indexed
-            .filter(|(index, it)| *index < count || now < it.scheduled_at + MAX_RECENT_AGE)
-            .map(|(_, pending)| *pending)
-            .collect()
+    fn list_oldest(&self, count: usize) -> Vec<Pending> {
+        self.0.lock().queues.iter().flat_map(|queue| queue.iter().take(count)).copied().collect()
     }
 
     /// Looks up `oldest`, and returns how many of them left the sample.

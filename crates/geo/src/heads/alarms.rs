@@ -31,7 +31,7 @@ impl Alarms {
         let mut alarms = Self {
             genesis,
             region,
-            is_named: vec![false; view.get_region_count()],
+            is_named: vec![false; view.peers.len()],
             portable: Vec::new(),
             unproposed: Vec::new(),
             next_broadcast_ms: 0,

@@ -71,7 +71,7 @@ impl HeadReceiver {
             Origin {
                 epoch,
                 chain,
-                dependencies: Cut::new(view.get_region_count()),
+                dependencies: Cut::new(view.peers.len()),
                 anchor: peer.anchor.clone(),
                 next_record_ms: 0,
                 session: SessionState::Opened,
@@ -104,8 +104,7 @@ impl HeadReceiver {
         let latest = chain.get_latest();
         HeadCursor {
             epoch: *epoch,
-            proven_sizes: latest
-                .map_or(Default::default(), |it| get_tree_sizes(&it.head, self.region)),
+            proven_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
             unproven_heights: chain.list_unproven_heights(),
         }
     }
@@ -159,7 +158,7 @@ impl HeadReceiver {
             return;
         }
         let origin = &mut self.origins[certified.head.region.index()];
-        let proofs = list_trees(&certified.head, self.region).into_iter().zip(proofs);
+        let proofs = list_trees(self.region).into_iter().zip(proofs);
         if base_height != origin.chain.get_proven_height() {
             origin.restart_sender(epoch);
         } else if let Err(alarm) = origin.chain.check_extension(&certified, proofs) {
@@ -175,10 +174,7 @@ impl HeadReceiver {
         if base_height != chain.get_proven_height() {
             return false;
         }
-        match chain.check_extension(
-            &certified,
-            list_trees(&certified.head, self.region).into_iter().zip(proofs),
-        ) {
+        match chain.check_extension(&certified, list_trees(self.region).into_iter().zip(proofs)) {
             Ok(true) if self.admit_dependencies(view, &certified, &dependencies) => {
                 self.origins[index].chain.push_proven(&certified);
                 return true;
@@ -211,17 +207,16 @@ impl HeadReceiver {
         is_admitted
     }
 
-    /// Returns the anchor if it covers `transfer_count` transfers of the channel's `stream`, after
+    /// Returns the anchor if it covers `transfer_count` transfers of the region's `stream`, after
     /// recording a new one if necessary.
     pub fn acquire_anchor(
         &mut self,
         now: Now,
-        (channel, stream): (RegionId, Stream),
+        (region, stream): (RegionId, Stream),
         transfer_count: u64,
         outputs: &mut Outputs,
     ) -> Option<Arc<CertifiedHead>> {
-        let (region, is_live) = channel.split_channel(self.origins.len());
-        let own_index = self.region.to_channel(is_live, self.origins.len()).index();
+        let own_index = self.region.index();
         let is_covering = |certified: &&Arc<CertifiedHead>| {
             certified.head.channels[own_index].get_count(stream) >= transfer_count
         };
@@ -347,10 +342,8 @@ impl HeadReceiver {
         certified: &Arc<CertifiedHead>,
         cut: &Cut,
     ) -> bool {
-        let (origin, empty) = (certified.head.region, ChannelSummary::default());
-        (0..).map(RegionId).zip(&certified.head.channels).all(|(channel, side)| {
-            let (region, is_live) = channel.split_channel(self.origins.len());
-            let index = origin.to_channel(is_live, self.origins.len()).index();
+        let (index, empty) = (certified.head.region.index(), ChannelSummary::default());
+        (0..).map(RegionId).zip(&certified.head.channels).all(|(region, side)| {
             let (sent_count, decided_count, flows) = if region == self.region {
                 let peer = &view.peers[index];
                 (peer.sent_count, peer.decided_count, &view.channels[index].flows)
@@ -363,9 +356,7 @@ impl HeadReceiver {
             let has_amounts = are_flows_supplied(&side.flows, flows);
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
-                self.origins[origin.index()]
-                    .overstated
-                    .get_or_insert_with(|| (certified.clone(), None));
+                self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
             }
             self.alarms.is_stopped(region) || (has_counts && has_amounts)
         })

@@ -8,8 +8,7 @@ use zledger_types::{CertifiedHead, Cut, Head, Lane, Now, PrefixProof, RegionId, 
 use super::chain::MAX_UNPROVEN_COUNT;
 use crate::GatewayStore;
 use crate::message::{
-    ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TREE_COUNT, TreeSizes,
-    get_tree_sizes, list_trees,
+    ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
 };
 use crate::output::Outputs;
 
@@ -141,8 +140,8 @@ impl HeadSender {
             is_third_region && !is_sent
         });
         let new_sizes = get_tree_sizes(&head.head, self.peer);
-        let mut proofs = [const { None }; TREE_COUNT];
-        for (index, tree) in list_trees(&head.head, self.peer).into_iter().enumerate() {
+        let mut proofs = [None, None, None];
+        for (index, tree) in list_trees(self.peer).into_iter().enumerate() {
             proofs[index] = prove_prefix(store, tree, self.base_sizes[index], new_sizes[index])?;
         }
         Ok(HeadUpdate {

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
 use zledger_types::{
-    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, HoldParcel, MAX_PARCEL_SIZE, Now,
-    OutcomeParcel, Parcel, ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
-    tag_sequence,
+    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, MAX_PARCEL_SIZE, Now, Parcel,
+    ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
 };
 
 use super::get_profile;
@@ -30,12 +29,8 @@ const MAX_HEAD_COUNT: usize = 8192;
 
 /// Outlives sessions, so that a reconnect loses nothing that was received.
 pub(crate) struct StreamReceiver {
-    /// The channel id in the peer's tables.
     region: RegionId,
     peer: RegionId,
-    /// The channel id in this region's tables.
-    channel: RegionId,
-    is_live: bool,
     stream: Stream,
     epoch: Epoch,
     /// Proven heads, by the size of the stream's tree.
@@ -66,20 +61,15 @@ impl StreamReceiver {
     pub fn new(
         (region, peer): (RegionId, RegionId),
         stream: Stream,
-        is_live: bool,
         view: &RegionView,
         epoch: Epoch,
     ) -> Self {
-        let [region, channel] =
-            [region, peer].map(|it| it.to_channel(is_live, view.get_region_count()));
-        let totals = StreamTotals::new(channel, stream, &view.channels[channel.index()]);
-        let view = &view.peers[channel.index()];
+        let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
+        let view = &view.peers[peer.index()];
         let (parcel_count, next_sequence) = get_applied_counts(view, stream);
         let mut receiver = Self {
             region,
             peer,
-            channel,
-            is_live,
             stream,
             epoch,
             heads: BTreeMap::new(),
@@ -113,9 +103,7 @@ impl StreamReceiver {
         StreamCursor {
             epoch: self.epoch,
             next_index: self.received_count,
-            window_bytes: get_profile(self.stream, self.is_live)
-                .window_bytes
-                .saturating_sub(self.queued_bytes),
+            window_bytes: get_profile(self.stream).window_bytes.saturating_sub(self.queued_bytes),
         }
     }
 
@@ -135,7 +123,7 @@ impl StreamReceiver {
 
     pub fn handle_range(&mut self, range: ParcelRange) {
         let cost = range.get_window_cost();
-        let capacity = get_profile(self.stream, self.is_live).window_bytes + MAX_RANGE_BYTES;
+        let capacity = get_profile(self.stream).window_bytes + MAX_RANGE_BYTES;
         if range.first_index > self.received_count {
             if range.epoch == self.epoch {
                 self.epoch = self.epoch.wrapping_add(1);
@@ -175,7 +163,7 @@ impl StreamReceiver {
                     break;
                 }
             };
-            let (end_sequence, key) = (parcel.get_sequences().end, (self.channel, self.stream));
+            let (end_sequence, key) = (parcel.get_sequences().end, (self.peer, self.stream));
             if end_sequence > max_sequence {
                 break;
             }
@@ -191,14 +179,9 @@ impl StreamReceiver {
                 break;
             }
             (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
-            let first_sequence = tag_sequence(parcel.get_sequences().start, self.is_live);
             outputs.push(GatewayOutput::Propose(match parcel {
-                Parcel::Holds(parcel) => {
-                    Command::DeliverHolds(self.peer, HoldParcel { first_sequence, ..parcel })
-                }
-                Parcel::Outcomes(parcel) => {
-                    Command::DeliverOutcomes(self.peer, OutcomeParcel { first_sequence, ..parcel })
-                }
+                Parcel::Holds(parcel) => Command::DeliverHolds(self.peer, parcel),
+                Parcel::Outcomes(parcel) => Command::DeliverOutcomes(self.peer, parcel),
             }));
         }
         Ok(())

@@ -18,9 +18,6 @@ const POSITION_INTERVAL_MS: u64 = 500;
 /// The state of one session's stream.
 pub(crate) struct StreamSender {
     peer: RegionId,
-    /// The channel id.
-    channel: RegionId,
-    is_live: bool,
     stream: Stream,
     /// The receiver's last report.
     cursor: StreamCursor,
@@ -33,15 +30,9 @@ pub(crate) struct StreamSender {
 }
 
 impl StreamSender {
-    pub fn new(
-        (peer, channel): (RegionId, RegionId),
-        stream: Stream,
-        cursor: StreamCursor,
-    ) -> Self {
+    pub fn new(peer: RegionId, stream: Stream, cursor: StreamCursor) -> Self {
         Self {
             peer,
-            channel,
-            is_live: channel != peer,
             stream,
             cursor,
             next_index: cursor.next_index,
@@ -53,7 +44,7 @@ impl StreamSender {
 
     pub fn handle_cursor(&mut self, cursor: StreamCursor) {
         if cursor.epoch != self.cursor.epoch {
-            *self = Self::new((self.peer, self.channel), self.stream, cursor);
+            *self = Self::new(self.peer, self.stream, cursor);
         }
         self.cursor = cursor;
         self.next_index = self.next_index.max(cursor.next_index);
@@ -65,7 +56,7 @@ impl StreamSender {
 
     /// Returns whether a new parcel would wait behind several full ranges.
     pub fn is_backlogged(&self) -> bool {
-        self.inflight_bytes > 4 * get_profile(self.stream, self.is_live).range_bytes as u64
+        self.inflight_bytes > 4 * get_profile(self.stream).range_bytes as u64
     }
 
     /// Sends parcels below `end_index`, with proofs in the tree of `tree_size >= end_index`.
@@ -76,8 +67,7 @@ impl StreamSender {
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let window_bytes =
-            self.cursor.window_bytes.min(get_profile(self.stream, self.is_live).window_bytes);
+        let window_bytes = self.cursor.window_bytes.min(get_profile(self.stream).window_bytes);
         for _ in 0..MAX_RANGES_PER_POLL {
             if self.next_index >= end_index || self.inflight_bytes >= window_bytes {
                 break;
@@ -107,16 +97,16 @@ impl StreamSender {
     ) -> io::Result<ParcelRange> {
         let (mut data, mut lengths) = (Vec::new(), Vec::new());
         for index in self.next_index..end_index {
-            let parcel = store.read_parcel(self.channel, self.stream, index)?;
+            let parcel = store.read_parcel(self.peer, self.stream, index)?;
             data.extend_from_slice(&parcel);
             lengths.push(parcel.len() as u32);
             let byte_count = data.len() + lengths.len() * ParcelRange::PARCEL_OVERHEAD_BYTES;
-            if byte_count >= get_profile(self.stream, self.is_live).range_bytes {
+            if byte_count >= get_profile(self.stream).range_bytes {
                 break;
             }
         }
         let indexes = self.next_index..self.next_index + lengths.len() as u64;
-        let proof = store.prove_parcels(self.channel, self.stream, indexes, tree_size)?;
+        let proof = store.prove_parcels(self.peer, self.stream, indexes, tree_size)?;
         Ok(ParcelRange {
             tree_size,
             proof,
@@ -129,7 +119,6 @@ impl StreamSender {
     fn create_empty_range(&self) -> ParcelRange {
         ParcelRange {
             stream: self.stream,
-            is_live: self.is_live,
             epoch: self.cursor.epoch,
             first_index: self.next_index,
             tree_size: 0,
@@ -141,10 +130,6 @@ impl StreamSender {
 
     fn send_range(&mut self, now: Now, range: ParcelRange, outputs: &mut Outputs) {
         self.last_send_ms = now.monotonic_ms();
-        outputs.send(
-            self.peer,
-            get_profile(self.stream, self.is_live).lane,
-            &Message::Range(range),
-        );
+        outputs.send(self.peer, get_profile(self.stream).lane, &Message::Range(range));
     }
 }

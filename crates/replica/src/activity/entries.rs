@@ -5,8 +5,7 @@ use std::ops::Range;
 use zledger_state::CommandResult;
 use zledger_types::{
     AccountAction, AccountEntry, AccountId, Amount, Command, Currency, Direction, EntryKind, Event,
-    MAX_REGION_COUNT, Outcome, Position, Reason, RegionId, Request, Transfer, TransferId,
-    locate_hold,
+    Outcome, Position, Reason, RegionId, Request, Transfer, TransferId,
 };
 
 use super::ChannelCounts;
@@ -133,15 +132,12 @@ pub(super) fn visit_activity(block: &ExecutedBlock, mut visit: impl FnMut(Activi
         }
         Event::Release { destination, first_sequence, count } => {
             let position = Position { height: block.height(), index };
-            let (destination, first_sequence) =
-                locate_hold(destination, first_sequence, MAX_REGION_COUNT);
             let sequences = first_sequence..first_sequence.saturating_add(count.into());
             visit(Activity::Release(Release { position, destination, sequences }));
         }
         Event::Refund { sequence, transfer, reason } => {
             let entry = BorrowedEntry::for_transfer(EntryKind::Refund, index, &transfer);
-            let hold =
-                Some(locate_hold(transfer.credit_account.region(), sequence, MAX_REGION_COUNT));
+            let hold = Some((transfer.credit_account.region(), sequence));
             visit(Activity::Entry(BorrowedEntry { hold, reason: Some(reason), ..entry }));
         }
         Event::Control(_) => {}
@@ -184,11 +180,7 @@ fn visit_request(
                     visit(create_entry(EntryKind::Credit));
                 }
                 Outcome::Held { sequence } => {
-                    let hold = Some(locate_hold(
-                        transfer.credit_account.region(),
-                        sequence,
-                        MAX_REGION_COUNT,
-                    ));
+                    let hold = Some((transfer.credit_account.region(), sequence));
                     visit(BorrowedEntry { hold, ..create_entry(EntryKind::Hold) });
                 }
                 Outcome::Rejected(reason) => {

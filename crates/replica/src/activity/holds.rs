@@ -6,7 +6,7 @@
 use std::io;
 use std::ops::Range;
 
-use zledger_types::{BankId, EntryKind, LANE_COUNT, MAX_REGION_COUNT, Transfer};
+use zledger_types::{BankId, EntryKind, MAX_REGION_COUNT, Transfer};
 
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};
@@ -25,7 +25,7 @@ pub(super) struct HoldFinder {
     /// Selects the holds of one bank.
     bank: Option<BankId>,
     /// By destination.
-    windows: [Window; LANE_COUNT * MAX_REGION_COUNT],
+    windows: [Window; MAX_REGION_COUNT],
 }
 
 impl HoldFinder {

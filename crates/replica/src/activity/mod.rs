@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zledger_storage::{Disk, RecordFile};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, BankId, LANE_COUNT, MAX_REGION_COUNT};
+use zledger_types::{AccountId, BankId, MAX_REGION_COUNT};
 
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
@@ -49,8 +49,8 @@ use self::tree::{FANOUT, Tree};
 /// Starts the name of every file of the index.
 const NAME_PREFIX: &str = "derived-activity";
 
-/// One counter per channel id, as in a ledger of [`MAX_REGION_COUNT`] regions.
-type ChannelCounts = [u64; LANE_COUNT * MAX_REGION_COUNT];
+/// One counter for the channel to each region.
+type ChannelCounts = [u64; MAX_REGION_COUNT];
 
 /// An account and a change of its `available`, in two's complement.
 type BalanceChange = (AccountId, i64);

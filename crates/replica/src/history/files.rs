@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zledger_state::Outbox;
 use zledger_storage::{Disk, RecordFile, TreeFile};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, LANE_COUNT, RegionId, Stream, locate_hold};
+use zledger_types::{Hash, RegionId, Stream};
 
 use super::resolutions::Resolutions;
 use crate::activity::ActivityIndex;
@@ -85,7 +85,7 @@ pub(crate) struct Files {
     pub blocks: HashedFile,
     /// Checkpoint `number` has index `number - 1`.
     pub checkpoints: HashedFile,
-    /// One per channel id. The region's own stay empty.
+    /// One per region. The region's own stays empty.
     pub peers: Vec<PeerFiles>,
     /// The executor does not append to it, and [`Self::sync`] leaves it out.
     pub activity: Arc<ActivityIndex>,
@@ -99,7 +99,7 @@ impl Files {
         region_count: usize,
         lengths: &FileLengths,
     ) -> io::Result<Self> {
-        let peers = (0..LANE_COUNT * region_count).map(|index| {
+        let peers = (0..region_count).map(|index| {
             let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
@@ -143,13 +143,6 @@ impl Files {
             outbox.discard_before(end_index.min(outbox.get_first_index().saturating_add(max_count)))
         };
         outboxes.zip(first_unresolved_parcels).map(discard).sum()
-    }
-
-    /// Returns the files of the channel that has the hold `sequence` for `peer`, and the hold's
-    /// untagged number.
-    pub fn locate_hold(&self, peer: RegionId, sequence: u64) -> (&PeerFiles, u64) {
-        let (channel, sequence) = locate_hold(peer, sequence, self.peers.len() / LANE_COUNT);
-        (&self.peers[channel.index()], sequence)
     }
 
     pub fn get_stream(&self, peer: RegionId, stream: Stream) -> &HashedFile {

@@ -198,8 +198,7 @@ impl History {
         });
         self.index.insert(block.height(), &pairs);
         resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
-            let (files, end_sequence) = self.files.locate_hold(destination, end_sequence);
-            files.resolutions.append(end_sequence, resolution)
+            self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
         })
     }
 }

@@ -22,9 +22,8 @@ impl History {
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
         for pair in block.block.commands.iter().zip(&block.record.results.commands) {
             if let (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(_)) = pair {
-                let (files, first_sequence) = self.files.locate_hold(*peer, parcel.first_sequence);
-                let parcel = OutcomeParcel { first_sequence, ..parcel.clone() };
-                files.received_outcomes.append(&parcel.encode(), parcel.compute_hash())?;
+                let copy = &self.files.peers[peer.index()].received_outcomes;
+                copy.append(&parcel.encode(), parcel.compute_hash())?;
             }
         }
         Ok(())

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::prove_inclusion;
 use zledger_types::{
-    CredentialId, Event, EventProof, LANE_COUNT, MAX_REGION_COUNT, Outcome, Position, RegionId,
-    RegionView, RequestKey, Status, Transfer, locate_hold,
+    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
+    RequestKey, Status, Transfer,
 };
 
 use super::resolutions::Resolution;
@@ -42,7 +42,7 @@ pub(crate) struct HistoryReader<'a> {
     view: Arc<RegionView>,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
-    resolution_hints: [u64; LANE_COUNT * MAX_REGION_COUNT],
+    resolution_hints: [u64; MAX_REGION_COUNT],
     /// If present, the only blocks that may be read besides the cached ones.
     loaded_blocks: Option<&'a [Arc<ExecutedBlock>]>,
     missing_height: Option<u64>,
@@ -210,9 +210,7 @@ impl<'a> HistoryReader<'a> {
         else {
             return Ok(None);
         };
-        let (channel, sequence) =
-            locate_hold(transfer.credit_account.region(), sequence, self.view.get_region_count());
-        let peer = channel.index();
+        let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
         let is_resolved = sequence < self.view.peers[peer].resolved_count;
         is_resolved
@@ -222,9 +220,8 @@ impl<'a> HistoryReader<'a> {
 
     fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {
         let head = self.view.foreign_heads.get_head(transfer.debit_account.region());
-        let (channel, sequence) =
-            locate_hold(transfer.credit_account.region(), sequence, self.view.get_region_count());
-        let channel = head.and_then(|head| head.channels.get(channel.index()));
+        let channel =
+            head.and_then(|head| head.channels.get(transfer.credit_account.region().index()));
         channel.is_some_and(|channel| sequence < channel.resolved_count)
     }
 }

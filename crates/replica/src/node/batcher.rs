@@ -9,10 +9,7 @@
 
 use std::collections::VecDeque;
 
-use zledger_types::{
-    BankId, Block, Command, HoldParcel, MAX_BATCH_SIZE, Now, OutcomeParcel, Position, RegionId,
-    Request, is_live_sequence,
-};
+use zledger_types::{BankId, Block, Command, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
 
 use super::admission::RecentKeys;
 use super::pacer::Pacer;
@@ -90,8 +87,6 @@ pub(super) struct Batcher {
     large: FairQueue<BankId, Queued>,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
-    /// These overtake `deliveries`, and spend the same pacer's tokens.
-    live_deliveries: Queue<Command>,
     unexecuted: VecDeque<Unexecuted>,
     pacer: Pacer,
     seal_timer: SealTimer,
@@ -107,7 +102,6 @@ impl Batcher {
             large: FairQueue::new(MAX_QUEUE_WEIGHT),
             controls: Queue::new(),
             deliveries: Queue::new(),
-            live_deliveries: Queue::new(),
             unexecuted: VecDeque::new(),
             pacer: Pacer::new(now.monotonic_us),
             seal_timer: SealTimer::new(),
@@ -132,12 +126,6 @@ impl Batcher {
         let weight = command.get_weight();
         match command {
             Command::Control(_) => self.controls.push(command, weight),
-            Command::DeliverHolds(_, HoldParcel { first_sequence, .. })
-            | Command::DeliverOutcomes(_, OutcomeParcel { first_sequence, .. })
-                if is_live_sequence(first_sequence) =>
-            {
-                self.live_deliveries.push(command, weight);
-            }
             _ => self.deliveries.push(command, weight),
         }
     }
@@ -158,7 +146,7 @@ impl Batcher {
     pub fn get_due_time_us(&self) -> u64 {
         if !(self.small.is_empty() && self.large.is_empty() && self.controls.items.is_empty()) {
             0
-        } else if self.get_delivery_weight() > 0 && self.can_propose_slice() {
+        } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
         } else {
             self.seal_timer.get_due_time_us()
@@ -241,19 +229,14 @@ impl Batcher {
 
     /// Returns the weight taken. A delivery may depend on any earlier control command.
     fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
-        let queued_weight = self.get_delivery_weight();
+        let queued_weight = self.deliveries.weight;
         if self.controls.items.is_empty() && self.can_propose_slice() {
-            for queue in [&mut self.live_deliveries, &mut self.deliveries] {
-                while let Some(command) = queue.pop_if(|weight| self.pacer.try_spend(weight)) {
-                    commands.push(command);
-                }
+            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+            {
+                commands.push(command);
             }
         }
-        queued_weight - self.get_delivery_weight()
-    }
-
-    fn get_delivery_weight(&self) -> usize {
-        self.live_deliveries.weight + self.deliveries.weight
+        queued_weight - self.deliveries.weight
     }
 
     fn can_propose_slice(&self) -> bool {

@@ -44,8 +44,7 @@ impl<P: Ports> Service<P> {
                     drain_limit: view.administration.get_drain_limit(region, now.unix_ms),
                 }
             });
-        let alarms =
-            view.peers.iter().take(view.get_region_count()).filter_map(|peer| peer.alarm.clone());
+        let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
             &context.is_snapshot_postponed,
             &context.is_writing_snapshot,

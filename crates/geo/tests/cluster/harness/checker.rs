@@ -5,17 +5,15 @@ use std::sync::Arc;
 
 use zledger_state::{CommandResult, Execution};
 use zledger_types::encoding::Format;
-use zledger_types::{Amount, Event, Genesis, Hash, Outcome, Transfer, TransferId};
+use zledger_types::{Amount, Event, Genesis, Hash, Transfer, TransferId};
 
 use super::Region;
 use super::region::{OPENING_BALANCE, get_account_id, get_currency};
 
 pub struct Checker {
     genesis: Arc<Genesis>,
-    /// For each source and destination, the transfers in submission order.
+    /// For each source and destination, the transfers in sequence order.
     corridors: BTreeMap<(usize, usize), Vec<Progress>>,
-    /// For each corridor, the index of the transfer that has each sequence number, in either lane.
-    hold_indexes: BTreeMap<(usize, usize), BTreeMap<u64, usize>>,
     expected_balances: Vec<u64>,
     transfer_count: u128,
     checkpoint_hashes: BTreeMap<u64, Hash>,
@@ -36,7 +34,6 @@ impl Checker {
             expected_balances: vec![OPENING_BALANCE; genesis.regions().len()],
             genesis,
             corridors: BTreeMap::new(),
-            hold_indexes: BTreeMap::new(),
             transfer_count: 0,
             checkpoint_hashes: BTreeMap::new(),
             excluded_region: None,
@@ -106,11 +103,6 @@ impl Checker {
 
     fn check_event(&mut self, region: usize, event: &Event) {
         match event {
-            Event::Request { outcome: Outcome::Held { sequence }, .. } => {
-                let destination = event.get_transfer().unwrap().credit_account.region().index();
-                let indexes = self.hold_indexes.entry((region, destination)).or_default();
-                assert_eq!(indexes.insert(*sequence, indexes.len()), None, "numbered twice");
-            }
             // The sequence numbers of a rewritten region do not match the submitted transfers.
             Event::Decision { transfer, .. }
                 if self.excluded_region == Some(transfer.debit_account.region().index()) => {}
@@ -141,6 +133,6 @@ impl Checker {
     }
 
     fn get_progress(&mut self, corridor: (usize, usize), sequence: u64) -> &mut Progress {
-        &mut self.corridors.get_mut(&corridor).unwrap()[self.hold_indexes[&corridor][&sequence]]
+        &mut self.corridors.get_mut(&corridor).unwrap()[sequence as usize]
     }
 }
