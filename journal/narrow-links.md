@@ -102,19 +102,5 @@ Rate-based control stays the default. `bandwidth_mbit = 0` in `server.toml` sele
 
 ## One channel, or a second lane for live transfers
 
-A live transfer waits for the rest of its direction's drain. Time until final, for transfers sent
-during the drain:
-
-| Drain | Length | p50 | p99 |
-|---|---|---|---|
-| All links, 1000 Mbit/s, 2 million per region | 18.0 s | 8.2-8.7 s | 16.8-17.6 s |
-| One link, 20 Mbit/s: its two regions, to either destination | 29.0 s | 0.4 s | 28.3-28.5 s |
-| The same: the third region | | 0.2 s | 0.5 s |
-| One direction, 100 Mbit/s: the region at its other end | 18.4 s | 0.2 s | 1.8 s |
-
-A second lane would cut the first two rows to about one round trip. **It was not built**, so this
-trade-off is decided by reasoning. It needs a second sequence, tree and pair of cursors per direction in
-heads, cuts, proofs, snapshots and every verifier. It would also let a payment overtake an earlier one
-between the same accounts, such as a correction. With one channel, the wait is bounded by the drain, the
-payer is acknowledged at once, and other corridors are not queued. The case for a lane is a narrow link:
-four hours of the reference load take about 50 s per direction at 20 Mbit/s.
+A live transfer waits for the rest of its direction's drain. [live-lane.md](live-lane.md) compares that
+with a prototype of a second lane.
