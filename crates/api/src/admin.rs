@@ -75,11 +75,13 @@ pub enum AdminAction {
     /// Makes the learner a voter, if it has caught up.
     PromoteLearner {
         /// Its index.
+        #[schema(maximum = 255)]
         replica: u8,
     },
     /// Removes a voter or the learner for good.
     RemoveReplica {
         /// Its index.
+        #[schema(maximum = 255)]
         replica: u8,
     },
     /// Replaces a replica's signing key.
@@ -90,6 +92,7 @@ pub enum AdminAction {
     /// Makes the leader hand over.
     TransferLeadership {
         /// The new leader. The default is the follower with the longest log.
+        #[schema(maximum = 255)]
         replica: Option<u8>,
     },
 }

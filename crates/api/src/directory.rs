@@ -46,6 +46,7 @@ pub enum DirectoryChange {
         bank: u16,
         /// A BIC, or `SYSTEM:MEMBER` for a member of a clearing system.
         #[schema(example = "DEUTDEFF")]
+        #[schema(pattern = "^([A-Z0-9]{8}([A-Z0-9]{3})?|[A-Z0-9]{0,35}:[!-~]{1,35})$")]
         identifier: String,
     },
     /// Removes a bank's identifier.
@@ -54,6 +55,7 @@ pub enum DirectoryChange {
         #[schema(minimum = 1, maximum = 16_383)]
         bank: u16,
         /// The identifier.
+        #[schema(pattern = "^([A-Z0-9]{8}([A-Z0-9]{3})?|[A-Z0-9]{0,35}:[!-~]{1,35})$")]
         identifier: String,
     },
     /// Sets a bank's default account for a currency.

@@ -4,7 +4,7 @@ use utoipa::{
     Modify, OpenApi,
     openapi::{
         self, Content, KnownFormat, Ref, RefOr, ResponseBuilder, Schema, SchemaFormat,
-        path::Parameter, security::SecurityScheme,
+        path::Parameter, schema::AdditionalProperties, security::SecurityScheme,
     },
 };
 use zledger_api as api;
@@ -80,7 +80,11 @@ impl Modify for CommonParts {
             deprecated: None,
             extensions: None,
         };
-        description.components.get_or_insert_default().add_security_scheme("mutual_tls", scheme);
+        let components = description.components.get_or_insert_default();
+        components.add_security_scheme("mutual_tls", scheme);
+        for name in ["AdminAction", "DirectoryChange"] {
+            components.schemas.get_mut(name).into_iter().for_each(deny_unknown_keys);
+        }
         let problem = ResponseBuilder::new()
             .description("An RFC 9457 problem document; `code` identifies the cause.")
             .content(
@@ -94,6 +98,18 @@ impl Modify for CommonParts {
                 operation.parameters.iter_mut().flatten().for_each(describe_unsigned_parameter);
             }
         }
+    }
+}
+
+/// utoipa ignores `deny_unknown_fields` on an enum, and allows keys beside a variant's name.
+fn deny_unknown_keys(schema: &mut RefOr<Schema>) {
+    match schema {
+        RefOr::T(Schema::OneOf(variants)) => variants.items.iter_mut().for_each(deny_unknown_keys),
+        RefOr::T(Schema::Object(object)) if !object.properties.is_empty() => {
+            object.additional_properties = Some(Box::new(AdditionalProperties::FreeForm(false)));
+            object.properties.values_mut().for_each(deny_unknown_keys);
+        }
+        _ => {}
     }
 }
 
