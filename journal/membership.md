@@ -68,7 +68,9 @@ Two liveness holes followed, each with a scripted test:
    passed, with 3,073 commands after both faults and 3,209 to an only voter.
 4. **A watcher reported a serving region as unavailable.** It read the member sets from the replica
    that had just signed its statement, and retried there after that replica's removal. On two busy
-   cores, 3 of 16 runs of the test that shrinks a region failed. With any replica as the source, 0 of 50.
+   cores, 3 of 16 runs of the test that shrinks a region failed. Failing over through the
+   whole region fixed that, but spent a short timeout on a paused replica. The watcher now asks all
+   replicas that signed in the round at once, and takes the first answer.
 
 ## Verification
 

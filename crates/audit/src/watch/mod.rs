@@ -125,10 +125,9 @@ impl<'a> Round<'a> {
     }
 
     async fn observe_regions(&mut self, witnesses: &[Vec<Witness>]) -> Vec<Observation<'a>> {
-        let regions = self.cluster.genesis.region_ids().zip(witnesses);
+        let regions = self.cluster.replicas.iter().zip(witnesses);
         let results =
-            join_all(regions.map(|(region, known)| observe_region(self.cluster, region, known)))
-                .await;
+            join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
             let Some(observation) = self.record_result(region, result) else { continue };

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use zledger_types::{CertifiedHead, RegionId, SignedStatement};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use zledger_types::{CertifiedHead, SignedStatement};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Cluster, Failure, Witness};
+use crate::{Failure, Witness};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
@@ -31,11 +32,9 @@ impl Observation<'_> {
 
 /// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
 pub(super) async fn observe_region<'a>(
-    cluster: &'a Cluster,
-    region: RegionId,
+    replicas: &'a [Remote],
     witnesses: &[Witness],
 ) -> Result<Observation<'a>, Failure> {
-    let replicas = &cluster.replicas[region.index()];
     let (mut observations, mut last_failure) = (Vec::new(), None);
     for result in join_all(replicas.iter().map(|it| observe_replica(it, witnesses))).await {
         match result {
@@ -48,13 +47,13 @@ pub(super) async fn observe_region<'a>(
     let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
     let statements = observations.iter().map(|it| Witness::Statement(it.statement));
     let shown: Vec<_> = statements.chain(heads.iter().cloned().map(Witness::Head)).collect();
-    let replica_count = observations.len();
+    let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
+    let replica_count = signers.len();
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
-                // Retires old keys, and covers the heads in the checkpoints of `statement`. Its signer
-                // may have stopped or been removed since, and the read is linearizable on any replica.
-                cluster.get_region(region).update_member_sets().await?;
+                // Retires old keys, and covers the heads in the checkpoints of `statement`.
+                update_member_sets(&signers).await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
                 return Ok(Observation { statement, head, replica_count, ..observation });
             }
@@ -63,6 +62,19 @@ pub(super) async fn observe_region<'a>(
         }
     }
     Err(last_failure.expect("a region has at least one replica"))
+}
+
+/// Takes the first answer of `replicas`, which is not empty. Any of them may have stopped or been
+/// removed since it signed, and the read is linearizable on each.
+async fn update_member_sets(replicas: &[&Remote]) -> Result<(), Failure> {
+    let mut updates: FuturesUnordered<_> =
+        replicas.iter().map(|replica| replica.update_member_sets()).collect();
+    loop {
+        match updates.next().await.expect("the last update returns") {
+            Err(Failure::Incomplete(_)) if !updates.is_empty() => {}
+            result => return result,
+        }
+    }
 }
 
 async fn observe_replica<'a>(

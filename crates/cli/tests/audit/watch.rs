@@ -1,12 +1,13 @@
 //! `audit watch`.
 
 use std::fs;
+use std::net::TcpListener;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
 use zledger_client::api::Uuid;
-use zledger_config::write_json;
+use zledger_config::{ClusterFile, write_json};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -36,6 +37,18 @@ fn start_and_pin(round_count: u8) -> Servers {
 fn repeat_signature(certified: &mut Option<Arc<CertifiedHead>>) {
     let signatures = &mut Arc::make_mut(certified.as_mut().unwrap()).signatures;
     signatures[1] = signatures[0];
+}
+
+#[test]
+fn round_completes_if_the_first_replica_hangs() {
+    let (servers, listener) = (start_and_pin(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    let path = servers.get_path("cluster.json");
+    let mut file = ClusterFile::load(&path).unwrap();
+    file.regions.get_mut("fra").unwrap().replicas[0].url =
+        format!("https://{}", listener.local_addr().unwrap());
+    file.save(&path).unwrap();
+    let report = run_watch(&servers, "--timeout 2").expect_success();
+    assert_eq!(report["regions"]["fra"]["replica_count"], 2, "{report}");
 }
 
 #[test]
