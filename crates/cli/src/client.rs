@@ -18,6 +18,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use jiff::Timestamp;
 use zledger_client::{Client, ClientConfig, api::AccountId};
 use zledger_config::ClusterFile;
 
@@ -112,6 +113,11 @@ impl Options {
         };
         Ok((session.client, region))
     }
+}
+
+/// A date alone is refused, because each region's day starts at another time.
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    text.parse().map_err(|_| "expected a time with a UTC offset, such as 2027-01-08T00:00+08:00")
 }
 
 /// Runs `command` on a runtime with one thread.

@@ -76,6 +76,7 @@ fn transfer_commands_report_each_outcome() {
     let send = format!("transfer send sg:1:1 fra:3:1 12.5 EUR --id {ID}");
     assert_eq!(get_json(&cluster, &send)["status"], "held");
     assert_eq!(get_json(&cluster, &format!("transfer show {ID} --bank 1"))["amount"], "12.50");
+    assert_failure(&cluster, &format!("{send} --deadline 2027-01-08"), "with a UTC offset");
     let proof_command = format!("transfer proof {ID} --credential bank-1");
     assert!(
         get_stdout(&cluster, &format!("{proof_command} --output p.json")).contains("hold in sg")

@@ -19,10 +19,10 @@ pub struct Arguments {
     /// REGION:BANK:NUMBER
     account: AccountId,
     /// The inclusive start, such as 2027-01-08T00:00:00+08:00 [default: the first entry]
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     from: Option<Timestamp>,
     /// The exclusive end [default: now]
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     to: Option<Timestamp>,
     /// List only the entries in this direction
     #[arg(long, value_parser = ["credit", "debit"])]

@@ -1,17 +1,22 @@
 //! `zledger transfer`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use zledger_client::api::{AccountId, Amount, Currency, TransferRequest, Uuid};
+use zledger_client::Client;
+use zledger_client::api::{AccountId, Amount, Currency, ProblemCode, Proof, TransferRequest, Uuid};
 
 use super::{
     Options, import,
     output::{format_fields, format_position, format_status, print_document, print_outcome},
     run_to_completion,
 };
+
+/// Checkpoints are about a second apart.
+const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -54,7 +59,7 @@ struct SendArguments {
     #[arg(long)]
     reference: Option<String>,
     /// The RFC 3339 time after which the payee's region refuses the credit
-    #[arg(long)]
+    #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     deadline: Option<Timestamp>,
 }
 
@@ -74,7 +79,7 @@ struct TransferKey {
 struct ProofArguments {
     #[command(flatten)]
     key: TransferKey,
-    /// The checkpoint to prove against [default: the latest]
+    /// The checkpoint to prove against [default: the latest, once one covers the transfer]
     #[arg(long)]
     checkpoint: Option<u64>,
     /// Write the proof to this file and print a summary [default: print the proof]
@@ -127,10 +132,34 @@ async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
     print_document(options.json, &transfer, &format_fields(fields))
 }
 
+/// Waits until a checkpoint covers a recorded transfer, for at most the client's timeout.
+async fn wait_for_proof(
+    client: &Client,
+    region: &str,
+    id: Uuid,
+    bank: Option<u16>,
+) -> Result<Proof> {
+    let deadline = Instant::now() + client.get_timeout();
+    loop {
+        let error = match client.get_proof(region, id, bank, None).await {
+            Err(error) if error.has_code(ProblemCode::NotFound) => error,
+            result => return Ok(result?),
+        };
+        client.get_transfer(region, id, bank).await?;
+        if Instant::now() >= deadline {
+            return Err(error).context("the transfer is recorded, but has no proof yet");
+        }
+        tokio::time::sleep(PROOF_POLL_INTERVAL).await;
+    }
+}
+
 async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()> {
     let ProofArguments { key, checkpoint, output } = arguments;
     let (client, region) = options.open_sender_route(key.bank, key.region).await?;
-    let proof = client.get_proof(&region, key.id, key.bank, checkpoint).await?;
+    let proof = match checkpoint {
+        Some(_) => client.get_proof(&region, key.id, key.bank, checkpoint).await?,
+        None => wait_for_proof(&client, &region, key.id, key.bank).await?,
+    };
     let (actual, expected) = (proof.transfer.id, key.id);
     anyhow::ensure!(actual == expected, "the proof is of transfer {actual}; expected {expected}");
     for region in &proof.unavailable_regions {

@@ -140,3 +140,16 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     assert_eq!((proven.steps.len(), list_events(&proven)), (2, vec![StepKind::Hold]));
     cluster.check_invariants().await;
 }
+
+#[tokio::test]
+async fn proof_command_waits_for_a_checkpoint_only_if_the_transfer_is_recorded() {
+    let cluster = start_cluster().await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let request = build_transfer("sg:1:1", "fra:2:1", 5);
+    let command = format!("transfer proof {} --bank 1 --timeout", request.id);
+    assert!(!cluster.run_failing(&format!("{command} 600")).await.contains("is recorded"));
+    cluster.send_transfer(&request).await;
+    assert!(cluster.run_failing(&format!("{command} 3")).await.contains("has no proof yet"));
+    cluster.controller.heal(None, false).await.unwrap();
+    assert_eq!(cluster.run_json(&format!("{command} 80")).await["steps"][0]["kind"], "hold");
+}
