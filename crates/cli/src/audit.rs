@@ -86,7 +86,7 @@ impl ConnectionOptions {
 #[derive(Args)]
 struct ClusterOptions {
     /// The cluster file, or the directory that contains cluster.json
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "ZLEDGER_CLUSTER", default_value = ClusterFile::FILE_NAME)]
     cluster: PathBuf,
     /// The ledger's trust-root.json [default: the one that the cluster file names]
     #[arg(long, value_name = "FILE")]

@@ -52,7 +52,7 @@ fn verify_proof_prints_the_transfer_or_the_cause() {
         assert!(error.contains(expected), "{error}");
     };
     assert_error(&document, &"0".repeat(64), "checkpoint 6 is not the last leaf");
-    assert_error(&document, "xyz", "invalid value 'xyz'");
+    assert_error(&document, "xyz", "invalid value 'xyz' for '--root <HEX>': expected 64");
     assert_error(&json!({}), &root, "not a proof document");
     document["transfer"]["amount"] = "101.00".into();
     assert_error(&document, &root, "`transfer.amount` is \"101.00\"");

@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "an evidence document or an alarm")]
+#[serde(untagged, expecting = "expected an evidence document or an entry of `alarms`")]
 enum Input {
     Document(EvidenceDocument),
     Alarm(api::Alarm),

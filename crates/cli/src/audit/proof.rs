@@ -16,7 +16,7 @@ pub struct Arguments {
     /// The reply of GET /v1/transfers/{id}/proof, or - for standard input
     file: PathBuf,
     /// The root of the proof's checkpoint, from a source that you trust
-    #[arg(long, value_name = "HEX")]
+    #[arg(long, value_name = "HEX", value_parser = parse_root)]
     root: Hash,
     /// The id of the transfer that you asked for. A valid proof of another one fails
     #[arg(long, value_name = "ID")]
@@ -24,6 +24,10 @@ pub struct Arguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
+}
+
+fn parse_root(text: &str) -> Result<Hash, &'static str> {
+    text.parse().map_err(|_| "expected 64 hexadecimal digits, as in a checkpoint's `root`")
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {

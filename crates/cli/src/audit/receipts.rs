@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use tokio::runtime::Runtime;
-use zledger_audit::{Cluster, Failure, Finding, ReplyVerifier, SavedReply};
+use zledger_audit::{AuditError, Cluster, Failure, Finding, ReplyVerifier, SavedReply};
+use zledger_types::ReceiptError;
 
 use super::{
     ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
@@ -15,6 +16,9 @@ use super::{
 
 /// The chain is checked, and the lines are printed, after this many results.
 const BATCH_RESULT_COUNT: u64 = 16_384;
+/// Offline, a valid signature with a new key cannot be told from a forged one.
+const MEMBER_SETS_HINT: &str = "If the region's replicas or keys have changed, pass the output of \
+    `zledger admin members REGION --json` with --member-sets, or pass --cluster";
 
 #[derive(Args)]
 pub struct Arguments {
@@ -73,7 +77,12 @@ impl Batch<'_> {
         let deserializer = serde_json::Deserializer::from_reader(input.take(MAX_DOCUMENT_BYTES));
         let Some(reply) = deserializer.into_iter::<SavedReply>().next() else { return Ok(0) };
         let reply = reply.context("expected a JSON reply of up to 64 MiB")?;
-        let events = self.verifier.verify_reply(&reply)?;
+        let events = self.verifier.verify_reply(&reply).map_err(|error| {
+            match self.chain.is_none() && is_signature_error(&error) {
+                true => anyhow!("{error}. {MEMBER_SETS_HINT}"),
+                false => error.into(),
+            }
+        })?;
         for event in &events {
             match json {
                 true => serde_json::to_writer(&mut self.lines, event)?,
@@ -90,6 +99,13 @@ impl Batch<'_> {
             runtime.block_on(cluster.check_receipts(receipts))?;
         }
         Ok(output.write_all(&std::mem::take(&mut self.lines))?)
+    }
+}
+
+fn is_signature_error(error: &AuditError) -> bool {
+    match error {
+        AuditError::BatchResult { cause, .. } => is_signature_error(cause),
+        _ => matches!(error, AuditError::Receipt(ReceiptError::Signature(_))),
     }
 }
 

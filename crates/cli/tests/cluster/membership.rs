@@ -106,6 +106,7 @@ async fn check_evidence(cluster: &TestCluster, first: &TransferRequest, mut repl
     std::fs::write(directory.join("replies"), replies).unwrap();
     let mut offline = "audit verify-receipt replies --trust-root trust-root.json".to_owned();
     cluster.run_text(&format!("{offline} --cluster cluster.json --credential bank-1")).await;
+    assert!(cluster.run_failing(&offline).await.contains("with --member-sets"));
     for region in &cluster.topology.regions {
         let sets = cluster.get_client("bank-1").get_member_sets(region).await.unwrap();
         std::fs::write(directory.join(format!("{region}.json")), json!(sets).to_string()).unwrap();
