@@ -112,7 +112,7 @@ impl MemberExchange {
             Err(MemberSetError::Conflict(sets)) => {
                 let proof = Some(AlarmProof::MemberSets(sets));
                 let kind = AlarmKind::Fork;
-                heads.alarms.raise(Alarm { region, kind, evidence: Vec::new(), proof });
+                heads.alarms.raise_alarm(Alarm { region, kind, evidence: Vec::new(), proof });
             }
             // The next cursor has it sent again, after its predecessor.
             Err(MemberSetError::UnknownPredecessor { .. }) => {}
@@ -164,7 +164,7 @@ impl MemberExchange {
             let now_ms = now.monotonic_ms();
             if now_ms >= *self.lost_set_alarm_ms.get_or_insert(now_ms + LOST_SET_DELAY_MS) {
                 let (region, kind) = (*region, AlarmKind::Rollback);
-                heads.alarms.raise(Alarm { region, kind, evidence: Vec::new(), proof: None });
+                heads.alarms.raise_alarm(Alarm { region, kind, evidence: Vec::new(), proof: None });
             }
         }
     }

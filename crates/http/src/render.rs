@@ -110,7 +110,7 @@ impl Renderer {
         let heads = checkpoint.cut.iter().map(|certified| {
             let head = &certified.head;
             let (root, time) = (head.blocks.root.to_string(), convert_time(head.time_ms));
-            (self.get_name(head.region), api::Head { height: head.height(), root, time })
+            (self.get_region_name(head.region), api::Head { height: head.height(), root, time })
         });
         Ok(api::Checkpoint {
             number: checkpoint.number,
@@ -124,7 +124,7 @@ impl Renderer {
 
     pub fn render_head(&self, certified: &CertifiedHead) -> api::CertifiedHead {
         api::CertifiedHead {
-            region: self.get_name(certified.head.region),
+            region: self.get_region_name(certified.head.region),
             blocks: render_tree(certified.head.blocks),
             head: encode_base64(certified),
         }
@@ -143,14 +143,14 @@ impl Renderer {
     }
 
     pub fn render_position(&self, Position { height, index }: Position) -> api::Position {
-        api::Position { region: self.get_name(self.region), height, index }
+        api::Position { region: self.get_region_name(self.region), height, index }
     }
 
     pub fn render_account_id(&self, id: AccountId) -> api::AccountId {
         self.genesis.format_account_id(id).into()
     }
 
-    pub fn get_name(&self, region: RegionId) -> api::RegionName {
+    pub fn get_region_name(&self, region: RegionId) -> api::RegionName {
         self.genesis.regions()[region.index()].name.as_str().into()
     }
 }

@@ -78,7 +78,7 @@ impl Call {
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
-                    Some(first) if reader.covers(height) => {
+                    Some(first) if reader.covers_height(height) => {
                         CallResult::Steps(reader.prove_steps(&first, height)?)
                     }
                     _ => CallResult::Unavailable,

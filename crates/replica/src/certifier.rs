@@ -146,7 +146,7 @@ impl Certifier {
         let cut = collected.map(|_| {
             let signatures = list_signatures(digest).collect();
             let mut cut = view.foreign_heads.clone();
-            cut.raise(&Arc::new(CertifiedHead { head: head.clone(), signatures }));
+            cut.raise_head(&Arc::new(CertifiedHead { head: head.clone(), signatures }));
             cut
         });
         self.confirmed_height = height;

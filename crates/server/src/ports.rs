@@ -101,7 +101,7 @@ impl ServerPorts {
                     queue.send(&message);
                 }
             }
-            Effect::Wan(command) => crate::wan::execute(wan, command),
+            Effect::Wan(command) => crate::wan::execute_command(wan, command),
         }
     }
 

@@ -68,7 +68,7 @@ pub(crate) fn start(
     })?)
 }
 
-pub(crate) fn execute(wan: &Wan, command: WanCommand) {
+pub(crate) fn execute_command(wan: &Wan, command: WanCommand) {
     match command {
         WanCommand::Activate(term) => wan.activate(term),
         WanCommand::Deactivate => wan.deactivate(),

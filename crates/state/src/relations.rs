@@ -93,7 +93,7 @@ impl Relations {
         }
         for certified in dependencies.iter().chain([head]) {
             if certified.head.region != self.region {
-                self.foreign_heads.raise(certified);
+                self.foreign_heads.raise_head(certified);
             }
         }
         Some(())

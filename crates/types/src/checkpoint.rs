@@ -99,7 +99,7 @@ impl Cut {
 
     /// Replaces the head of `certified`'s region if `certified` is higher. Raising one consistent
     /// cut by every head of another gives a consistent cut.
-    pub fn raise(&mut self, certified: &Arc<CertifiedHead>) {
+    pub fn raise_head(&mut self, certified: &Arc<CertifiedHead>) {
         let region = certified.head.region;
         if region.index() < self.0.len() && certified.head.height() > self.get_height(region) {
             self.0[region.index()] = Some(certified.clone());
@@ -268,7 +268,7 @@ impl Checkpoint {
         let mut cut = previous.map_or_else(|| Cut::new(genesis.regions().len()), |p| p.cut.clone());
         let mut time_ms = previous.map_or(0, |previous| previous.time_ms);
         if let Some(proposal) = &entry.proposal {
-            proposal.cut.iter().for_each(|certified| cut.raise(certified));
+            proposal.cut.iter().for_each(|certified| cut.raise_head(certified));
             time_ms = time_ms.max(proposal.time_ms);
         }
         Self {

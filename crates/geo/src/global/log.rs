@@ -52,7 +52,7 @@ impl<S: GatewayStore> GlobalLog<S> {
         let proposals = view.global.uncommitted.iter().filter_map(|entry| entry.proposal.as_ref());
         let mut merged = Cut::new(cut.0.len());
         for cut in committed.chain(proposals.map(|proposal| &proposal.cut)).chain([cut]) {
-            cut.iter().for_each(|certified| merged.raise(certified));
+            cut.iter().for_each(|certified| merged.raise_head(certified));
         }
         merged
     }

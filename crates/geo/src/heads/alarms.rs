@@ -36,7 +36,10 @@ impl Alarms {
             unproposed: Vec::new(),
             next_broadcast_ms: 0,
         };
-        view.peers.iter().filter_map(|peer| peer.alarm.clone()).for_each(|it| alarms.raise(it));
+        view.peers
+            .iter()
+            .filter_map(|peer| peer.alarm.clone())
+            .for_each(|it| alarms.raise_alarm(it));
         alarms.unproposed.clear();
         alarms
     }
@@ -52,7 +55,7 @@ impl Alarms {
     }
 
     /// Stops the channels with `alarm.region`, or all channels if that is this region.
-    pub fn raise(&mut self, alarm: impl Into<Arc<Alarm>>) {
+    pub fn raise_alarm(&mut self, alarm: impl Into<Arc<Alarm>>) {
         let alarm = alarm.into();
         let (region, kind) = (alarm.region, alarm.kind.as_str());
         if std::mem::replace(&mut self.is_named[region.index()], true) {
@@ -76,14 +79,14 @@ impl Alarms {
     /// Stops the channels with the region of a head that is invalid, or has wrong channel totals.
     pub fn raise_invalid_head(&mut self, certified: Arc<CertifiedHead>) {
         let (region, kind) = (certified.head.region, AlarmKind::InvalidHead);
-        self.raise(Alarm { region, kind, evidence: vec![certified], proof: None });
+        self.raise_alarm(Alarm { region, kind, evidence: vec![certified], proof: None });
     }
 
     /// Adopts another region's alarm if its evidence is valid.
     pub fn handle_alarm(&mut self, from: RegionId, alarm: Arc<Alarm>) {
         if self.is_named.get(alarm.region.index()) == Some(&false) {
             match alarm.verify(&self.genesis) {
-                Ok(()) => self.raise(alarm),
+                Ok(()) => self.raise_alarm(alarm),
                 Err(error) => tracing::warn!(%from, %error, "dropped an alarm"),
             }
         }

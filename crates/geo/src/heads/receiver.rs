@@ -162,7 +162,7 @@ impl HeadReceiver {
         if base_height != origin.chain.get_proven_height() {
             origin.restart_sender(epoch);
         } else if let Err(alarm) = origin.chain.check_extension(&certified, proofs) {
-            self.alarms.raise(alarm);
+            self.alarms.raise_alarm(alarm);
         }
     }
 
@@ -182,7 +182,7 @@ impl HeadReceiver {
             Ok(true) => {}
             // The head is certified, so later ones must be proven to extend it.
             Ok(false) => self.origins[index].chain.insert_relayed(&certified),
-            Err(alarm) => self.alarms.raise(alarm),
+            Err(alarm) => self.alarms.raise_alarm(alarm),
         }
         false
     }
@@ -191,7 +191,7 @@ impl HeadReceiver {
         let ConsistencyProof { old_height, new_height, proof } = message;
         let chain = &mut self.origins[from.index()].chain;
         if let Err(alarm) = chain.prove_relayed(*old_height, *new_height, proof) {
-            self.alarms.raise(alarm);
+            self.alarms.raise_alarm(alarm);
         }
         self.origins[from.index()].advance_session(SessionState::Opened);
     }
@@ -243,7 +243,7 @@ impl HeadReceiver {
             if !self.alarms.is_stopped(region)
                 && let Some(alarm) = chain.find_checkpoint_fork(checkpoint_count, store)?
             {
-                self.alarms.raise(alarm);
+                self.alarms.raise_alarm(alarm);
             }
         }
         Ok(())
@@ -272,7 +272,10 @@ impl HeadReceiver {
         let dependencies = self.origins[index].dependencies.iter();
         let dependencies: Vec<_> =
             dependencies.filter(|it| self.is_above_recorded(it)).cloned().collect();
-        dependencies.iter().chain([&head]).for_each(|certified| self.recorded.raise(certified));
+        dependencies
+            .iter()
+            .chain([&head])
+            .for_each(|certified| self.recorded.raise_head(certified));
         let origin = &mut self.origins[index];
         origin.anchor = Some(head.clone());
         origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
@@ -297,7 +300,7 @@ impl HeadReceiver {
             return false;
         }
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
-            self.alarms.raise(alarm);
+            self.alarms.raise_alarm(alarm);
         }
         is_certified
     }
@@ -314,14 +317,14 @@ impl HeadReceiver {
             return false;
         }
         let mut cut = self.origins[head.region.index()].dependencies.clone();
-        self.recorded.iter().for_each(|recorded| cut.raise(recorded));
+        self.recorded.iter().for_each(|recorded| cut.raise_head(recorded));
         for certified in dependencies {
             let region = certified.head.region;
             if region == self.region || region == head.region {
                 return false;
             }
             if self.admit_relayed(certified) {
-                cut.raise(certified);
+                cut.raise_head(certified);
             } else if region.index() >= self.origins.len() || !self.alarms.is_stopped(region) {
                 // Only a stopped region can have signed with keys of another fork of its members.
                 return false;

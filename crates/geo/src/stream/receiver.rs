@@ -159,7 +159,7 @@ impl StreamReceiver {
             let parcel = match result {
                 Ok(parcel) => parcel,
                 Err(alarm) => {
-                    heads.alarms.raise(alarm);
+                    heads.alarms.raise_alarm(alarm);
                     break;
                 }
             };

@@ -20,7 +20,10 @@ impl Renderer {
             root: root.to_string(),
             transfer: self.render_content(transfer),
             steps,
-            unavailable_regions: unavailable_regions.iter().map(|&id| self.get_name(id)).collect(),
+            unavailable_regions: unavailable_regions
+                .iter()
+                .map(|&id| self.get_region_name(id))
+                .collect(),
             proof: encode_base64(proof),
         })
     }
@@ -34,7 +37,7 @@ impl Renderer {
         let (source, destination) = (debit_account.region(), credit_account.region());
         let create_step = |kind, region| api::ProofStep {
             kind,
-            region: self.get_name(region),
+            region: self.get_region_name(region),
             height: None,
             index: None,
         };
@@ -68,7 +71,7 @@ impl Renderer {
             Event::Refund { .. } => StepKind::Refund,
             Event::Control(_) => return None,
         };
-        let region = self.get_name(step.header.region);
+        let region = self.get_region_name(step.header.region);
         Some(api::ProofStep {
             kind,
             region,

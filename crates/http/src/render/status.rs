@@ -23,12 +23,12 @@ impl Renderer {
         let is_leader = status.leader == Some(status.replica);
         let links = status.links.iter().map(|link| {
             let is_receiving = is_leader.then(|| host.receiving_regions.contains(&link.region));
-            (self.get_name(link.region), render_link(link, is_receiving))
+            (self.get_region_name(link.region), render_link(link, is_receiving))
         });
         let expiries = host.certificate_expiries.iter();
         let expiries = expiries.map(|&(name, time_ms)| (name.into(), convert_time(time_ms)));
         api::Status {
-            region: self.get_name(status.region),
+            region: self.get_region_name(status.region),
             replica: status.replica,
             role: if is_leader { api::ReplicaRole::Leader } else { api::ReplicaRole::Follower },
             leader: status.leader,
@@ -55,10 +55,10 @@ impl Renderer {
         let RegionSettings { administration, link, time_ms } = settings;
         let drain_limits = self.genesis.region_ids().filter_map(|source| {
             let limit = administration.get_drain_limit(source, *time_ms)?;
-            Some((self.get_name(source), render_drain_limit(limit)))
+            Some((self.get_region_name(source), render_drain_limit(limit)))
         });
         api::Settings {
-            region: self.get_name(self.region),
+            region: self.get_region_name(self.region),
             changed_height: administration.changed_height,
             link: render_link_settings(link),
             drain_limits: drain_limits.collect(),
@@ -68,7 +68,7 @@ impl Renderer {
     fn render_alarm(&self, alarm: &Alarm, shows_transfers: bool) -> api::Alarm {
         let is_evidence_withheld = alarm.contains_transfers() && !shows_transfers;
         api::Alarm {
-            region: self.get_name(alarm.region),
+            region: self.get_region_name(alarm.region),
             kind: alarm.kind.as_str().into(),
             evidence: (!is_evidence_withheld).then(|| encode_base64(alarm)),
             is_evidence_withheld,
@@ -78,7 +78,7 @@ impl Renderer {
     /// A quarantine is listed as an alarm about the replica's own region.
     fn render_quarantine(&self, status: &ReplicaStatus) -> Option<api::Alarm> {
         status.storage.quarantine.as_ref().map(|quarantine| api::Alarm {
-            region: self.get_name(status.region),
+            region: self.get_region_name(status.region),
             kind: quarantine.kind.as_str().into(),
             evidence: None,
             is_evidence_withheld: false,

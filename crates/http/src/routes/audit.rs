@@ -79,7 +79,7 @@ pub(crate) async fn get_statement<B: Backend>(
 ) -> Result<Response> {
     let signed = service.backend.sign_statement(query.nonce).await?;
     Ok(encode_json(&api::Statement {
-        region: service.renderer.get_name(signed.statement.region),
+        region: service.renderer.get_region_name(signed.statement.region),
         replica: signed.signature.replica,
         blocks: render_tree(signed.statement.blocks),
         checkpoints: render_tree(signed.statement.checkpoints),

@@ -33,7 +33,7 @@ fn render_directory(
     let mut banks = BTreeMap::new();
     for (bank, region) in directory.list_banks() {
         let (identifiers, settlement_accounts) = Default::default();
-        let home_region = renderer.get_name(region);
+        let home_region = renderer.get_region_name(region);
         banks.insert(
             bank,
             api::Bank { bank: bank.0, home_region, identifiers, settlement_accounts },

@@ -31,7 +31,7 @@ pub(crate) async fn get_member_sets<B: Backend>(
         url: service.get_api_url(replica),
     });
     Ok(encode_json(&api::MemberSets {
-        region: service.renderer.get_name(current.region),
+        region: service.renderer.get_region_name(current.region),
         number: current.number,
         members: members.collect(),
         sets: membership.history.list_endorsed().map(|it| encode_base64(&**it)).collect(),
@@ -52,7 +52,7 @@ pub(crate) async fn enroll_key<B: Backend>(
     check_role(principal, Operation::Administer)?;
     let enrollment = service.backend.enroll_key()?;
     Ok(encode_json(&api::Enrollment {
-        region: service.renderer.get_name(enrollment.applicant.region),
+        region: service.renderer.get_region_name(enrollment.applicant.region),
         replica: enrollment.signature.replica,
         key: Hash::from(enrollment.applicant.key).to_string(),
         enrollment: encode_base64(&enrollment),

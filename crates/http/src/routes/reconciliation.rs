@@ -66,7 +66,7 @@ pub(crate) async fn get_reconciliation<B: Backend>(
         root: published.root.to_string(),
         channels: books.corridors.iter().map(|row| render_corridor(renderer, row)).collect(),
         totals: render_totals(&books),
-        sources: [(renderer.get_name(renderer.region), source)].into(),
+        sources: [(renderer.get_region_name(renderer.region), source)].into(),
         banks: report.rows.iter().map(|row| render_bank_flows(renderer, row)).collect(),
     }))
 }
@@ -114,7 +114,8 @@ async fn wait_for_coverage<B: Backend>(
 fn render_corridor(renderer: &Renderer, row: &Corridor) -> api::ChannelReport {
     let [sent, credited, refunded, open] =
         [row.sent, row.credited, row.refunded, row.open].map(|it| render_tally(row.currency, it));
-    let [source, destination] = [row.source, row.destination].map(|id| renderer.get_name(id));
+    let [source, destination] =
+        [row.source, row.destination].map(|id| renderer.get_region_name(id));
     let currency = row.currency.code().into();
     api::ChannelReport { source, destination, currency, sent, credited, refunded, open }
 }
@@ -125,8 +126,8 @@ fn render_bank_flows(renderer: &Renderer, row: &BankFlows) -> api::BankReport {
         api::RefundTally { reason: convert_reason(reason), count, amount }
     });
     api::BankReport {
-        source: renderer.get_name(renderer.region),
-        destination: renderer.get_name(row.destination),
+        source: renderer.get_region_name(renderer.region),
+        destination: renderer.get_region_name(row.destination),
         bank: row.bank.0,
         currency: row.currency.code().into(),
         sent: render_tally(row.currency, row.sent),

@@ -386,7 +386,7 @@ impl Cluster {
                     mirror.handle_region_message(now, from, payload);
                 }
             }
-            Delivery::Head(head) => self.heads.raise(&head),
+            Delivery::Head(head) => self.heads.raise_head(&head),
             Delivery::Checkpoint(checkpoint) => {
                 state.view.global.latest_checkpoint = Some(checkpoint);
                 state.publish_view(now);

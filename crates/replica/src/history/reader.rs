@@ -83,7 +83,7 @@ impl<'a> HistoryReader<'a> {
     }
 
     /// Returns whether the sealed `height` can be proven against.
-    pub fn covers(&self, height: u64) -> bool {
+    pub fn covers_height(&self, height: u64) -> bool {
         height <= self.view.height
     }
 

@@ -152,7 +152,7 @@ fn prove_locally(
     let transfer = first.1.get_transfer().expect("only transfers are found").clone();
     let checkpoint = history.read_checkpoint(number)?;
     let height = checkpoint.cut.get_height(region);
-    if !reader.covers(height) {
+    if !reader.covers_height(height) {
         // The region was rolled back, and has learned of a checkpoint with its lost head.
         return Err(io::Error::other(format!(
             "checkpoint {number} has the unknown height {height}"

@@ -73,12 +73,12 @@ impl Administrator {
 
     /// Records `action` in every selected region, and prints the results. Fails unless it took
     /// effect in all of them.
-    pub async fn apply(&self, action: AdminAction) -> Result<()> {
-        self.apply_each(async |_| Ok(action.clone())).await
+    pub async fn apply_action(&self, action: AdminAction) -> Result<()> {
+        self.apply_action_per_region(async |_| Ok(action.clone())).await
     }
 
-    /// Like [`Self::apply`], with an action that depends on the region.
-    pub async fn apply_each(
+    /// Like [`Self::apply_action`], with an action that depends on the region.
+    pub async fn apply_action_per_region(
         &self,
         build_action: impl AsyncFn(&str) -> Result<AdminAction, Error>,
     ) -> Result<()> {

@@ -80,7 +80,7 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
     };
     changes.extend(entries.list_changes()?);
     ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    administrator.apply(AdminAction::ChangeDirectory { changes }).await
+    administrator.apply_action(AdminAction::ChangeDirectory { changes }).await
 }
 
 impl Entries {

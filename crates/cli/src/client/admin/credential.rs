@@ -54,7 +54,7 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
         }
         Command::List => return print_list(administrator).await,
     };
-    administrator.apply(action).await
+    administrator.apply_action(action).await
 }
 
 fn build_issuance(

@@ -55,5 +55,5 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
         }
         None => AdminAction::ResumeDrain { source },
     };
-    administrator.apply(action).await
+    administrator.apply_action(action).await
 }

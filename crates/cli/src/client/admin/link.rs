@@ -43,5 +43,5 @@ pub async fn run(administrator: &Administrator, arguments: Arguments) -> Result<
         let present = client.get_settings(region).await?.link;
         Ok(AdminAction::SetLinkSettings(arguments.override_settings(present)))
     };
-    administrator.apply_each(build_action).await
+    administrator.apply_action_per_region(build_action).await
 }

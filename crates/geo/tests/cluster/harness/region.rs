@@ -163,7 +163,7 @@ impl Region {
             let mut head = seal.head.clone();
             head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
             (self.head_edit)(&mut head);
-            self.cut.raise(&self.certify_head(head));
+            self.cut.raise_head(&self.certify_head(head));
             self.gateway.handle_head(now, self.cut.clone());
         }
         Some(execution)

@@ -255,7 +255,7 @@ impl Backend for MemoryBackend {
         let mut checkpoint =
             Checkpoint { number, ..Checkpoint::derive(&self.genesis, None, &entry) };
         for head in state.heads.iter().cloned() {
-            checkpoint.cut.raise(&Arc::new(CertifiedHead { head, signatures: Vec::new() }));
+            checkpoint.cut.raise_head(&Arc::new(CertifiedHead { head, signatures: Vec::new() }));
         }
         Ok(PublishedCheckpoint { root: checkpoint.compute_hash(), checkpoint, note: String::new() })
     }
