@@ -3,17 +3,22 @@
 import argparse
 import asyncio
 import gc
+import math
 import os
+import resource
 import shutil
 import sys
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 
+from . import soak
 from .checks import run_checks
 from .cluster import Cluster
 from .record import Record, load_record, save_record
-from .run import record_run
+from .resources import format_samples
+from .run import Plan, record_run
 
 EXAMPLE_COUNT = 3
 EXAMPLE_LENGTH = 900
@@ -21,33 +26,56 @@ EXAMPLE_LENGTH = 900
 FULL_CLUSTER_CORE_COUNT = 8
 
 
+def parse_positive(text: str) -> float:
+    """Return the value of an option that must be a positive, finite number."""
+    if not 0 < (value := float(text)) < math.inf:
+        raise argparse.ArgumentTypeError(f"must be positive and finite, got {text}")
+    return value
+
+
 def parse_arguments() -> argparse.Namespace:
     """Return the command-line options."""
-    is_large = len(os.sched_getaffinity(0)) >= FULL_CLUSTER_CORE_COUNT
     parser = argparse.ArgumentParser(
-        description="Check zledger's guarantees under load and faults.",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        description="Check zledger's guarantees under load and faults."
     )
     add = parser.add_argument
     add("--binary", type=Path, default="target/debug/zledger", help="the zledger executable")
     add("--seed", type=int, default=1, help="seed of the workload and the fault schedule")
-    add("--seconds", type=float, default=40, help="minimum duration of the faults")
+    add("--soak", action="store_true", help="add a long outage, and report the replicas' resources")
     add(
-        "--replicas",
-        type=int,
-        default=7 if is_large else 3,
-        choices=range(3, 10),
-        help="per region",
+        "--seconds",
+        type=parse_positive,
+        help="minimum duration of the faults; 40, or 1800 in a soak",
     )
-    add("--rate", type=float, default=200 if is_large else 60, help="operations/s per region")
+    add("--outage-seconds", type=parse_positive, default=600, help="a soak's long outage; 600")
+    add("--replicas", type=int, choices=range(3, 9), help="per region; 7, or 3 with few cores")
+    add("--rate", type=parse_positive, help="operations/s per region")
     add("--save-record", type=Path, metavar="FILE", help="keep the record of a passing run")
     add("--check-record", type=Path, metavar="FILE", help="check a saved record; start no cluster")
     arguments = parser.parse_args()
-    if arguments.rate <= 0:
-        parser.error(f"--rate must be positive, got {arguments.rate}")
+    is_large = arguments.soak or len(os.sched_getaffinity(0)) >= FULL_CLUSTER_CORE_COUNT
+    arguments.replicas = arguments.replicas or (7 if is_large else 3)
+    arguments.seconds = arguments.seconds or (1_800 if arguments.soak else 40)
+    rate = 200 if is_large else 60
+    if arguments.soak:
+        rate = min(rate, soak.OPERATIONS_PER_REGION / arguments.seconds)
+        if not arguments.outage_seconds < arguments.seconds <= soak.MAX_SECONDS:
+            parser.error(
+                f"--seconds must exceed --outage-seconds ({arguments.outage_seconds:g}) "
+                f"and be at most {soak.MAX_SECONDS}, got {arguments.seconds:g}"
+            )
+    arguments.rate = arguments.rate or rate
     if not (path := arguments.check_record or arguments.binary).is_file():
         parser.error(f"{path} does not exist")
     return arguments
+
+
+def build_plan(arguments: argparse.Namespace) -> Plan:
+    """Return the run that the options describe."""
+    if not arguments.soak:
+        return Plan(arguments.seconds, arguments.rate)
+    period_seconds = soak.compute_period_seconds(arguments.seconds)
+    return Plan(arguments.seconds, arguments.rate, period_seconds, arguments.outage_seconds)
 
 
 def print_report(record: Record) -> bool:
@@ -57,6 +85,9 @@ def print_report(record: Record) -> bool:
     if record.trust_root is None:
         print(*record.errors, sep="\n")
         return False
+    for line in format_samples(record.resource_samples):
+        print(line)
+    start = time.monotonic()
     results = run_checks(record)
     for check, findings in results.items():
         counts = _format_counts(findings.examined_counts)
@@ -66,6 +97,8 @@ def print_report(record: Record) -> bool:
             examples = [message for name, message in findings.violations if name == subject]
             for message in examples[:EXAMPLE_COUNT]:
                 print(f"    {message[:EXAMPLE_LENGTH]}")
+    peak_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
+    print(f"the checks took {time.monotonic() - start:.0f} s; the checker used {peak_mib} MiB")
     return all(findings.get_verdict() == "pass" for findings in results.values())
 
 
@@ -85,7 +118,7 @@ def main() -> int:
     record = Record(arguments.seed)
     cluster = Cluster(arguments.binary.resolve(), directory / "cluster", arguments.replicas)
     try:
-        asyncio.run(record_run(cluster, record, arguments.seconds, arguments.rate))
+        asyncio.run(record_run(cluster, record, build_plan(arguments)))
     finally:
         save_record(record, arguments.save_record or directory / "record.json.xz")
     if not print_report(record):

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 import ssl
 import time
 from collections import defaultdict
@@ -31,14 +32,16 @@ class Call:
     method: str = "GET"
     expected_status: int | None = None
     is_first_attempt: bool = False
+    certificate: str | None = None
 
 
 class Client:
     """Sends calls to the replicas in `cluster.json`."""
 
-    def __init__(self, directory: Path, record: Record) -> None:
+    def __init__(self, directory: Path, record: Record, period_seconds: int) -> None:
         """Load the URLs and credentials of the cluster in `directory`."""
         self.record = record
+        self.period_seconds = period_seconds  # The length of the statements' periods.
         self.is_final = False
         self._directory = directory
         self._start_time = time.monotonic()
@@ -46,12 +49,33 @@ class Client:
         manifest = self.reload_urls()
         self.banks = {name: region["banks"] for name, region in manifest["regions"].items()}
         self.regions: list[str] = [region["name"] for region in record.trust_root["regions"]]
-        self.replica_count = len(self._urls[self.regions[0]])
-        self._contexts = {}
+        self.replica_count = len(record.trust_root["regions"][0]["replica_keys"])
+        # The indexes of each region's voters. `cluster.json` also lists a spare.
+        self.members = {region: list(range(self.replica_count)) for region in self.regions}
+        self._authority = directory / manifest["ca_certificate"]
+        self._contexts: dict[str, ssl.SSLContext] = {}
         for name, files in manifest["credentials"].items():
-            context = ssl.create_default_context(cafile=directory / manifest["ca_certificate"])
-            context.load_cert_chain(directory / files["certificate"], directory / files["key"])
-            self._contexts[name] = context
+            self.load_certificate(name, directory / files["certificate"], directory / files["key"])
+
+    def load_certificate(self, name: str, certificate: Path, key: Path) -> None:
+        """Make a client certificate available to calls under `name`."""
+        self._contexts[name] = ssl.create_default_context(cafile=self._authority)
+        self._contexts[name].load_cert_chain(certificate, key)
+
+    def unload_certificate(self, name: str) -> None:
+        """Forget the certificate `name`, and close its idle connections."""
+        del self._contexts[name]
+        for key in [key for key in self._idle if key[1] == name]:
+            for _reader, writer in self._idle.pop(key):
+                writer.transport.abort()
+
+    def get_url(self, region: str, replica: int) -> str:
+        """Return the URL of a replica or a spare."""
+        return self._urls[region][replica]
+
+    def draw_replica(self, region: str, generator: random.Random) -> int:
+        """Return the index of a random voter of `region`."""
+        return generator.choice(self.members[region])
 
     def reload_urls(self) -> Json:
         """Read `cluster.json`, whose ports may change when the cluster resumes, and return it."""
@@ -92,8 +116,9 @@ class Client:
         return exchange
 
     async def _perform_exchange(self, exchange: Exchange) -> None:
-        url = self._urls[exchange.region][exchange.replica]
-        reader, writer = await self._get_connection(url, exchange.credential)
+        url = self.get_url(exchange.region, exchange.replica)
+        certificate = exchange.certificate or exchange.credential
+        reader, writer = await self._get_connection(url, certificate)
         if exchange.path == iso20022.PATH:
             content_type, body = "xml", iso20022.encode_message(exchange.body)
         else:
@@ -108,7 +133,7 @@ class Client:
             writer.write(head.encode() + body)
             await _read_response(reader, exchange)
         finally:
-            idle = self._idle[url, exchange.credential]
+            idle = self._idle[url, certificate]
             is_complete = exchange.status != NO_REPLY and not exchange.is_truncated
             if is_complete and len(idle) < MAX_IDLE_CONNECTIONS:
                 idle.append((reader, writer))

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import signal
 from pathlib import Path
 
@@ -12,10 +13,16 @@ BANK_COUNT = 2
 SNAPSHOT_INTERVAL = 2_000
 START_TIMEOUT_SECONDS = 120
 COMMAND_TIMEOUT_SECONDS = 60
+ADMIN_TIMEOUT_SECONDS = 30
 
 
 class ClusterError(Exception):
     """A `zledger` command failed, or the cluster did not make progress."""
+
+
+def format_load() -> str:
+    """Describe the machine's load, which tells whether a timeout may be a shortage of CPU."""
+    return f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores"
 
 
 class Cluster:
@@ -38,6 +45,7 @@ class Cluster:
                 self._binary,
                 *("dev", "up", "--dir", self.directory, "--peer-proxies"),
                 *("--replicas", str(self._replica_count), "--banks", str(BANK_COUNT)),
+                *("--spares", "1"),
                 *("--snapshot-interval", str(SNAPSHOT_INTERVAL)),
                 stdout=log,
                 stderr=log,
@@ -62,28 +70,43 @@ class Cluster:
 
     async def administer(self, *arguments: str) -> None:
         """Run `zledger admin ARGUMENTS` with its default credential."""
-        options = f"--cluster={self.directory}", f"--timeout={COMMAND_TIMEOUT_SECONDS // 2}"
+        options = f"--cluster={self.directory}", f"--timeout={ADMIN_TIMEOUT_SECONDS}"
         await self._require_success("admin", *arguments, *options)
+
+    async def create_certificate(self, role: str, name: str) -> Path:
+        """Return a new certificate for `role`, in a directory `name` that also has its key."""
+        directory, option = self.get_scratch_path(f"certificates/{name}"), f"--client={role}"
+        await self._require_success("certificate", "request", option, f"--directory={directory}")
+        request, authority = str(directory / f"{role}.csr"), f"--authority={self.directory}"
+        await self._require_success("certificate", "sign", request, option, authority)
+        return directory / f"{role}.pem"
+
+    def get_scratch_path(self, name: str) -> Path:
+        """Return a path next to the cluster's directory, which is deleted with it."""
+        return self.directory.parent / name
 
     async def run_client(self, *arguments: str) -> tuple[int, bytes, str]:
         """Run a client command, and return its exit code, output and error output."""
-        return await self._run_binary(*arguments, f"--cluster={self.directory}")
+        return await self.run_binary(*arguments, f"--cluster={self.directory}")
 
     async def _require_success(self, *arguments: str) -> bytes:
-        exit_code, output, error = await self._run_binary(*arguments)
+        exit_code, output, error = await self.run_binary(*arguments)
         if exit_code:
             raise ClusterError(f"`{' '.join(arguments)}` failed: {error}")
         return output
 
-    async def _run_binary(self, *arguments: str) -> tuple[int, bytes, str]:
+    async def run_binary(
+        self, *arguments: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+    ) -> tuple[int, bytes, str]:
+        """Run `zledger ARGUMENTS`, and return its exit code, output and error output."""
         process = await asyncio.create_subprocess_exec(
             self._binary, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
         )
         try:
-            output, error = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS)
+            output, error = await asyncio.wait_for(process.communicate(), timeout_seconds)
         except TimeoutError as timeout:
             process.kill()
-            message = f"`{' '.join(arguments)}` took over {COMMAND_TIMEOUT_SECONDS} s"
+            message = f"`{' '.join(arguments)}` took over {timeout_seconds} s at {format_load()}"
             raise ClusterError(message) from timeout
         return await process.wait(), output, error.decode()
 

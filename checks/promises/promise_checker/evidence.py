@@ -97,7 +97,7 @@ class TrustRoot:
         for line in lines:
             _, name, encoded = line.split(" ")
             region, replica = name.removeprefix(origin + "/").split("/")
-            keys = {member_set.keys[int(replica)] for member_set in self._chains[region]}
+            keys = {key for s in self._chains[region] if (key := s.keys.get(int(replica)))}
             prefix, blob = f"{name}\n".encode() + ED25519_NOTE_KEY_TYPE, base64.b64decode(encoded)
             key = next((k for k in keys if sha256(prefix + k).digest()[:4] == blob[:4]), None)
             if not key or not _is_signed(key, text.encode(), blob[4:]):

@@ -9,32 +9,42 @@ import asyncio
 import math
 import random
 from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import replace
 from itertools import count
 
 from .client import Call, Client
-from .cluster import Cluster, ClusterError
+from .cluster import Cluster, ClusterError, format_load
 from .progress import list_missing_progress
 from .record import Fault, Window
 from .workload import send_until_answered
 
 PROGRESS_TIMEOUT_SECONDS = 60
+# After a timeout, which fails the run, waiting this long tells a slow replica from a stuck one.
+LATE_PROGRESS_SECONDS = 240
 PROBE_TIMEOUT_SECONDS = 1
 
 
-class _Injector:
+class Injector:
     """Runs `dev` commands and records them, with the windows that they open."""
 
     def __init__(self, cluster: Cluster, client: Client, seed: str) -> None:
+        """Seed the random choices with `seed`."""
         self.cluster = cluster
         self.client = client
         self.random = random.Random(seed)
 
+    async def run_episodes(self, end_time: float) -> None:
+        """Run episodes until `end_time`, and undo their faults."""
+        raise NotImplementedError
+
     async def run_command(self, *arguments: str) -> None:
+        """Run `zledger dev ARGUMENTS`."""
         start = self.client.get_time()
         await self.cluster.run_command(*arguments)
         self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
 
     async def administer(self, *arguments: str) -> None:
+        """Run `zledger admin ARGUMENTS`."""
         start = self.client.get_time()
         await self.cluster.administer(*arguments)
         self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
@@ -46,27 +56,37 @@ class _Injector:
         first_index = len(record.exchanges)
         if kind != "recovery":
             await asyncio.sleep(self.random.uniform(0.5, 3))
-        while missing := list_missing_progress(window, record.exchanges[first_index:]):
-            if self.client.get_time() > window.start + PROGRESS_TIMEOUT_SECONDS:
+        missing = await self._wait_for_progress(window, first_index, PROGRESS_TIMEOUT_SECONDS)
+        record.windows.append(replace(window, end=self.client.get_time()))
+        if not missing:
+            return
+        message = f"{record.windows[-1]} timed out without {missing}, at {format_load()}"
+        if await self._wait_for_progress(window, first_index, LATE_PROGRESS_SECONDS):
+            raise ClusterError(f"{message}; still stuck after {LATE_PROGRESS_SECONDS} s")
+        record.errors.append(f"{message}; resumed at {self.client.get_time():.0f} s")
+
+    async def _wait_for_progress(
+        self, window: Window, first_index: int, timeout_seconds: float
+    ) -> list[str]:
+        """Return what the exchanges from `first_index` lack `timeout_seconds` into `window`."""
+        while missing := list_missing_progress(window, self.client.record.exchanges[first_index:]):
+            if self.client.get_time() > window.start + timeout_seconds:
                 break
             await asyncio.sleep(0.2)
-            if kind == "recovery" and replica is not None:
-                call = Call("operator", region, "/readyz")
-                await self.client.send_call(call, replica, PROBE_TIMEOUT_SECONDS)
-        window.end = self.client.get_time()
-        record.windows.append(window)
-        if missing:
-            raise ClusterError(f"{window} timed out without {missing}")
+            if window.kind == "recovery" and window.replica is not None:
+                call = Call("operator", window.region, "/readyz")
+                await self.client.send_call(call, window.replica, PROBE_TIMEOUT_SECONDS)
+        return missing
 
 
-class RegionFaults(_Injector):
+class RegionFaults(Injector):
     """The episodes of one region."""
 
     def __init__(self, cluster: Cluster, client: Client, region: str) -> None:
         """Seed the episodes of `region`."""
         super().__init__(cluster, client, f"{region} {client.record.seed}")
-        self._region = region
-        self._replicas = range(client.replica_count)
+        self.region = region
+        self._replicas = client.members[region]
         self._minority = (client.replica_count - 1) // 2
 
     async def run_episodes(self, end_time: float) -> None:
@@ -87,9 +107,10 @@ class RegionFaults(_Injector):
             self._rotate_keys,
             self._transfer_leadership,
             self._rotate_key_then_restore,
+            self._replace_replica,
         ]
         random.Random(self.client.record.seed).shuffle(episodes)
-        required = episodes[self.client.regions.index(self._region) :: len(self.client.regions)]
+        required = episodes[self.client.regions.index(self.region) :: len(self.client.regions)]
         while required or self.client.get_time() < end_time:
             episode = required.pop() if required else self.random.choice(episodes)
             await episode(await self._list_leader_first())
@@ -98,17 +119,17 @@ class RegionFaults(_Injector):
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
         """Run the `dev` command `name` on each of `replicas`."""
         for replica in replicas:
-            await self.run_command(name, self._region, str(replica))
+            await self.run_command(name, self.region, str(replica))
 
     async def wait_until_ready(self) -> None:
         """Wait until every replica of the region is ready."""
         await asyncio.gather(
-            *(self.hold_window("recovery", self._region, r) for r in self._replicas)
+            *(self.hold_window("recovery", self.region, r) for r in self._replicas)
         )
 
     async def _list_leader_first(self) -> list[int]:
         replicas = self.random.sample(self._replicas, len(self._replicas))
-        call = Call("operator", self._region, "/v1/status")
+        call = Call("operator", self.region, "/v1/status")
         status = await self.client.send_call(call, replicas[0], PROBE_TIMEOUT_SECONDS)
         leader = status.reply["leader"] if status.status == 200 else None
         return sorted(replicas, key=lambda replica: replica != leader)
@@ -119,7 +140,7 @@ class RegionFaults(_Injector):
         return replicas[first_index : first_index + self.random.choice((1, self._minority))]
 
     async def _hold_region(self, kind: str) -> None:
-        await self.hold_window(kind, self._region)
+        await self.hold_window(kind, self.region)
 
     async def _kill_minority(self, replicas: list[int]) -> None:
         await self.apply_fault("kill", replicas[: self._minority])
@@ -137,7 +158,7 @@ class RegionFaults(_Injector):
         await self.apply_fault("isolate", targets)
         await asyncio.gather(
             self._hold_region("minority_down"),
-            *(self.hold_window("isolated", self._region, replica) for replica in targets),
+            *(self.hold_window("isolated", self.region, replica) for replica in targets),
         )
         await self.apply_fault("rejoin", targets)
 
@@ -206,8 +227,8 @@ class RegionFaults(_Injector):
             await self.apply_fault("restart", victims)
 
     async def _rotate_key(self, replica: int) -> None:
-        await self.administer("rotate-key", self._region, str(replica))
-        await send_until_answered(self.client, Call("auditor", self._region, "/v1/member-sets"))
+        await self.administer("rotate-key", self.region, str(replica))
+        await send_until_answered(self.client, Call("auditor", self.region, "/v1/member-sets"))
 
     async def _rotate_keys(self, replicas: list[int]) -> None:
         """Rotate the keys of a majority, the leader's first, so that every head needs a new key."""
@@ -216,7 +237,7 @@ class RegionFaults(_Injector):
 
     async def _transfer_leadership(self, replicas: list[int]) -> None:
         for replica in replicas[1:3]:
-            await self.administer("transfer-leadership", self._region, str(replica))
+            await self.administer("transfer-leadership", self.region, str(replica))
             await asyncio.sleep(self.random.uniform(0, 0.5))
 
     async def _rotate_key_then_restore(self, replicas: list[int]) -> None:
@@ -228,13 +249,36 @@ class RegionFaults(_Injector):
         await self.apply_fault(self.random.choice(("wipe", "restore-disk")), [target])
         await self._hold_region("minority_down")
 
+    async def _replace_replica(self, replicas: list[int]) -> None:
+        """Replace the leader or a follower with the region's spare, while the leader restarts.
+
+        The removed replica keeps getting requests for a while, and must not answer from its state.
+        """
+        spare = self.client.replica_count
+        if spare in replicas:
+            return
+        target, url = self.random.choice(replicas[:2]), self.client.get_url(self.region, spare)
+
+        async def restart_leader() -> None:
+            await asyncio.sleep(self.random.uniform(0, 0.3))
+            await self.apply_fault("restart", replicas[:1])
+
+        await asyncio.gather(
+            self.administer("replace-replica", self.region, str(target), url), restart_leader()
+        )
+        await asyncio.gather(
+            self._hold_region("minority_down"), self.hold_window("isolated", self.region, target)
+        )
+        self._replicas[self._replicas.index(target)] = spare
+        await self.apply_fault("kill", [target])
+
     async def _kill_region(self, replicas: list[int]) -> None:
         await self.apply_fault("kill", replicas)
         await asyncio.sleep(self.random.uniform(0, 3))
         await self.apply_fault("restart", reversed(replicas))
 
 
-class LinkFaults(_Injector):
+class LinkFaults(Injector):
     """The episodes of the links, and the outages that involve every region."""
 
     def __init__(self, cluster: Cluster, client: Client) -> None:
@@ -251,10 +295,16 @@ class LinkFaults(_Injector):
         await self.run_command("heal")
         killed, *survivors = self.random.sample(regions, len(regions))
         faults = RegionFaults(self.cluster, self.client, killed)
-        await faults.apply_fault("kill", range(self.client.replica_count))
+        await faults.apply_fault("kill", self.client.members[killed])
         await self._hold_regions("partial_outage", survivors)
-        await faults.apply_fault("restart", range(self.client.replica_count))
+        await faults.apply_fault("restart", self.client.members[killed])
         await faults.wait_until_ready()
+
+    async def run_detour(self) -> None:
+        """Keep every link above the mode threshold until each region has flushed its outbox."""
+        await self.run_command("set-link", "--rtt-ms=700")
+        await self._hold_regions("detour", self.client.regions)
+        await self.run_command("set-link", "--rtt-ms=180")
 
     async def run_episodes(self, end_time: float) -> None:
         """Run every episode in random order, and repeat until `end_time`."""
@@ -290,3 +340,10 @@ class LinkFaults(_Injector):
         for round_trip_ms, max_seconds in ((700, 6), (380, 2), (520, 2)):
             await self.run_command("set-link", *link, f"--rtt-ms={round_trip_ms}")
             await asyncio.sleep(self.random.uniform(max_seconds / 2, max_seconds))
+
+
+async def run_all_episodes(injectors: Iterable[Injector], end_time: float) -> None:
+    """Run the episodes of `injectors` concurrently until `end_time`."""
+    async with asyncio.TaskGroup() as group:
+        for injector in injectors:
+            group.create_task(injector.run_episodes(end_time))

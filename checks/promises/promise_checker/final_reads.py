@@ -11,7 +11,7 @@ from itertools import cycle
 
 from .client import Call, Client
 from .cluster import ClusterError
-from .history import Key, build_history, get_region
+from .history import SETTINGS_PATH, Key, build_history, get_region
 from .readers import STATEMENT_FORMATS, build_statement_call, get_current_period
 from .record import Exchange
 from .workload import send_until_answered
@@ -30,26 +30,28 @@ async def read_final_state(client: Client, first_period: int) -> None:
     history = build_history(client.record)
     transfers = history.list_transfers()
     accounts = sorted(history.list_accounts())
-    for replica in range(client.replica_count):
-        await _send_calls(client, _build_lookups(transfers, accounts), replica)
+    settings = [Call("auditor", region, SETTINGS_PATH) for region in client.regions]
+    for voter in range(client.replica_count):
+        await _send_calls(client, [*_build_lookups(transfers, accounts), *settings], voter)
     recorded = [key for key in transfers if key in history.first_events]
     held = [key for key in recorded if history.first_events[key].event.kind == "hold"]
     await _send_calls(client, map(_build_proof_call, {*held, *recorded[::10]}))
     payees = {key: history.first_events[key].event.request.credit_account for key in held}
     destinations = [key._replace(region=get_region(payee)) for key, payee in payees.items()]
     await _send_calls(client, map(_build_proof_call, destinations))
+    await _send_calls(client, map(_build_status_call, destinations))
     await _read_feeds(client)
-    await _read_statements(client, accounts, range(first_period, get_current_period() + 1))
+    await _read_statements(client, accounts, range(first_period, get_current_period(client) + 1))
     await _send_calls(client, [Call("auditor", r, "/v1/member-sets") for r in client.regions])
     await _read_checkpoints(client, recorded[0])
 
 
-async def _send_calls(client: Client, calls: Iterable[Call], replica: int | None = None) -> None:
+async def _send_calls(client: Client, calls: Iterable[Call], voter: int | None = None) -> None:
     iterator = iter(calls)
 
     async def send_remaining() -> None:
         for call in iterator:
-            await send_until_answered(client, call, replica)
+            await send_until_answered(client, call, voter)
 
     await asyncio.gather(*(send_remaining() for _ in range(CONCURRENCY)))
 
@@ -77,7 +79,7 @@ async def _read_missing_receipts(client: Client) -> None:
     """Read the transfers for which no reply had a receipt, as in a pacs.002 or an import."""
     history = build_history(client.record)
     keys = [key for key in history.list_transfers() if key not in history.first_events]
-    await _send_calls(client, [Call(k.sender, k.region, f"/v1/transfers/{k.id}") for k in keys])
+    await _send_calls(client, map(_build_status_call, keys))
 
 
 async def _read_feeds(client: Client) -> None:
@@ -87,15 +89,17 @@ async def _read_feeds(client: Client) -> None:
         for region, banks in client.banks.items()
         for bank in banks
     ]
-    for replica in range(client.replica_count):
-        await _send_calls(client, calls, replica)
+    for voter in range(client.replica_count):
+        await _send_calls(client, calls, voter)
 
 
 async def _read_statements(client: Client, accounts: list[str], periods: range) -> None:
     """Read each account's statement of each period, and again each one that the load pulled."""
     formats = cycle(STATEMENT_FORMATS)
     calls = [
-        build_statement_call(account, period, name, **({"limit": 8192} if name == "json" else {}))
+        build_statement_call(
+            client, account, period, name, **({"limit": 8192} if name == "json" else {})
+        )
         for account in accounts
         for period, name in zip(periods, formats, strict=False)
     ]
@@ -138,6 +142,10 @@ def _build_lookups(transfers: list[Key], accounts: list[str]) -> Iterable[Call]:
     for region in sorted(set(map(get_region, accounts))):
         body = {"ids": [account for account in accounts if get_region(account) == region]}
         yield Call("auditor", region, "/v1/accounts/lookup", body, "POST")
+
+
+def _build_status_call(key: Key) -> Call:
+    return Call(key.sender, key.region, f"/v1/transfers/{key.id}")
 
 
 def _build_proof_call(key: Key, query: str = "") -> Call:

@@ -27,6 +27,8 @@ REASONS = (
     "supply_cap_exceeded",
 )
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
+REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
+LINK_SETTING_COUNT = 10
 FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
 TOTAL_NAMES = ("issued", "redeemed", "available", "held")
 
@@ -56,7 +58,7 @@ class Signature(NamedTuple):
 class Request:
     """The content of a write. `account` is the debit account of a transfer."""
 
-    kind: str  # transfer, open, freeze, unfreeze, close, issue, redeem or issue_bulk
+    kind: str  # transfer, open, freeze, unfreeze, close, issue, redeem, issue_bulk or administer
     account: str = ""
     id: str = ""
     credit_account: str = ""
@@ -317,7 +319,7 @@ class _Reader:
         )
 
     def read_request(self) -> Request:
-        match self.read_variant(("transfer", "open", "change", "issue", "redeem", "issue_bulk")):
+        match self.read_variant(REQUEST_KINDS):
             case "transfer":
                 return self.read_transfer()
             case "open":
@@ -330,6 +332,10 @@ class _Reader:
                 request_id, currency = self.read_id(), self.read_currency()
                 items = self.read_list(lambda: (self.read_account(), self.read_integer()))
                 return Request("issue_bulk", id=request_id, currency=currency, items=tuple(items))
+            case "administer":
+                request_id, _operator = self.read_id(), self.read_hash()
+                self.skip_admin_action()
+                return Request("administer", id=request_id)
             case kind:
                 return Request(
                     kind,
@@ -338,6 +344,14 @@ class _Reader:
                     amount=self.read_integer(),
                     currency=self.read_currency(),
                 )
+
+    def skip_admin_action(self) -> None:
+        """Skip one of the actions whose receipts the checker gets."""
+        action = self.read_variant(("set_link_settings", "limit_drain", "resume_drain"))
+        if action != "set_link_settings":
+            self.read_optional(self.read_region)
+        for _ in range({"set_link_settings": LINK_SETTING_COUNT, "limit_drain": 2}.get(action, 0)):
+            self.read_integer()
 
     def read_request_event(self) -> Event:
         request = self.read_request()

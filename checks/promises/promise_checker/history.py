@@ -25,8 +25,10 @@ from .formats import (
 )
 from .merkle import EvidenceError
 from .money import parse_amount
-from .record import IMPORT_METHOD, NO_REPLY, Exchange, Json, Record, Window
+from .record import IMPORT_METHOD, NO_REPLY, SDK_BATCH_METHOD, Exchange, Json, Record, Window
 
+ADMIN_COMMAND_PATH = "/v1/admin/commands"
+SETTINGS_PATH = "/v1/admin/settings"
 FIRST_EVENT_KINDS = ("applied", "rejection", "hold")
 UNRECORDED_RESULTS = ("id_conflict", "not_sent", "unknown")
 
@@ -129,6 +131,14 @@ class History:
         """Return a published document for each checkpoint number."""
         return {exchange.reply["number"]: exchange.reply for exchange in self.checkpoint_reads}
 
+    def index_final_statuses(self) -> dict[Key, Json]:
+        """Return each transfer as its source reported it after the faults; None if not found."""
+        return {
+            key: result
+            for exchange, key, result in self.transfer_reads
+            if exchange.is_final and exchange.region == key.region
+        }
+
     def compute_send_times(self) -> dict[Key, float]:
         """Return for each key the earliest time at which it can have taken effect."""
         return {
@@ -196,6 +206,8 @@ def build_history(record: Record) -> History:
     regions = [region["name"] for region in record.trust_root["regions"]]
     history = History(record, regions, sorted(record.exchanges, key=attrgetter("end")))
     for exchange in history.exchanges:
+        if exchange.path == ADMIN_COMMAND_PATH:  # Moves no money, so the model omits it.
+            continue
         try:
             _add_exchange(history, exchange)
             if exchange.status == 200 and isinstance(exchange.reply, dict):
@@ -215,6 +227,8 @@ def _add_exchange(history: History, exchange: Exchange) -> None:
     path = urlsplit(exchange.path).path
     if exchange.method == IMPORT_METHOD:
         _add_import(history, exchange)
+    elif exchange.method == SDK_BATCH_METHOD:
+        _add_sdk_batch(history, exchange)
     elif path == iso20022.PATH:
         _add_message(history, exchange)
     elif exchange.method == "POST" and not path.endswith("/lookup"):
@@ -258,10 +272,7 @@ def _add_message(history: History, exchange: Exchange) -> None:
     items = exchange.body.get("items", [])
     ids = exchange.body.get("ids") or [item["id"] for item in items]
     if exchange.status != 200:
-        for item in items:
-            _add_item(
-                history, exchange, item, "unknown" if _is_outcome_unknown(exchange) else "not_sent"
-            )
+        _add_unanswered_items(history, exchange, items)
         return
     codes = iso20022.decode_statuses(exchange.reply, ids)
     for item, code in zip(items, codes, strict=False):
@@ -279,6 +290,21 @@ def _add_import(history: History, exchange: Exchange) -> None:
             raise ValueError(f"the row {item} was understood as {row}")
         is_recorded = row["status"] not in UNRECORDED_RESULTS
         status = (row["status"], row.get("reason")) if is_recorded else row["status"]
+        _add_item(history, exchange, item, status)
+
+
+def _add_sdk_batch(history: History, exchange: Exchange) -> None:
+    if exchange.status != 200:
+        _add_unanswered_items(history, exchange, exchange.body["items"])
+        return
+    for item, result in zip(exchange.body["items"], exchange.reply["results"], strict=True):
+        status = "id_conflict" if "error" in result else (result["status"], result.get("reason"))
+        _add_item(history, exchange, item, status)
+
+
+def _add_unanswered_items(history: History, exchange: Exchange, items: list[Json]) -> None:
+    status = "unknown" if _is_outcome_unknown(exchange) else "not_sent"
+    for item in items:
         _add_item(history, exchange, item, status)
 
 

@@ -4,9 +4,10 @@ The fault schedule keeps the faults in place until `list_missing_progress` is em
 expires. No check therefore depends on the speed of the machine.
 """
 
+import math
 from collections.abc import Iterable
 
-from .record import Exchange, Window
+from .record import Exchange, Json, Window
 
 # The last segments of the paths that a region must serve while it is cut off.
 REPORT_NAMES = {"events", "statement", "reconciliation"}
@@ -15,6 +16,7 @@ REQUIRED_PROGRESS = {
     "outage": {"settled transfer", "held transfer", "local read", "remote read"} | REPORT_NAMES,
     "partial_outage": {"new checkpoints"},
     "recovery": {"ready"},
+    "detour": {"flush"},
 }
 # A few checkpoints may have been committed before the fault and learned after it.
 NEW_CHECKPOINT_COUNT = 3
@@ -24,6 +26,7 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
     """Return the kinds of progress that `window` requires and `exchanges` do not show."""
     observed = set()
     checkpoint_numbers = []
+    sent_counts: dict[str, int] = {}
     for exchange in exchanges:
         if exchange.status != 200 or not window.contains_exchange(exchange):
             continue
@@ -39,4 +42,20 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
                 observed.add("new checkpoints")
         elif exchange.path == "/readyz":
             observed.add("ready")
+        elif exchange.path == "/v1/status" and _shows_flush(exchange.reply, sent_counts):
+            observed.add("flush")
     return sorted(REQUIRED_PROGRESS.get(window.kind, set()) - observed)
+
+
+def _shows_flush(status: Json, sent_counts: dict[str, int]) -> bool:
+    """Return whether each link has resolved a hold that was made while it was autonomous.
+
+    `sent_counts` keeps each link's count of holds from the first status with that mode.
+    """
+    for peer, link in status["links"].items():
+        if link["mode"] == "autonomous":
+            sent_counts.setdefault(peer, link["resolved_count"] + link["buffered_count"])
+    return all(
+        link["resolved_count"] > sent_counts.get(peer, math.inf)
+        for peer, link in status["links"].items()
+    )

@@ -17,6 +17,7 @@ NO_REPLY = 0
 NOT_SENT = -1
 # A run of `zledger transfer import` has this method, and chooses its replicas itself.
 IMPORT_METHOD = "IMPORT"
+SDK_BATCH_METHOD = "SDK_BATCH"
 ANY_REPLICA = -1
 
 
@@ -38,9 +39,13 @@ class Exchange:
     expected_status: int | None = None  # Set for a deliberately invalid request.
     is_first_attempt: bool = False  # Carries an id that was never sent before.
     is_truncated: bool = False  # `reply` is the part of a stream that arrived before it broke.
+    certificate: str | None = None  # The name of a further certificate for `credential`.
+    is_by_sdk: bool = False
 
     def get_route(self) -> str:
-        """Return how a transfer was sent: `json`, `iso20022` or `import`."""
+        """Return how a transfer was sent: `json`, `iso20022`, `import` or `sdk`."""
+        if self.is_by_sdk:
+            return "sdk"
         if self.method == IMPORT_METHOD:
             return "import"
         return "iso20022" if self.path == "/v1/iso20022" else "json"
@@ -68,7 +73,7 @@ class Window:
 
     start: float
     end: float
-    kind: str  # no_majority, isolated, minority_down, outage, partial_outage or recovery
+    kind: str  # no_majority, isolated, cut_off, or a key of `progress.REQUIRED_PROGRESS`
     region: str
     replica: int | None = None
 
@@ -82,6 +87,27 @@ class Window:
 
 
 @dataclass
+class Audit:
+    """One run of a command that verifies the ledger."""
+
+    command: str
+    exit_code: int
+    last_line: str
+    error: str
+
+
+@dataclass
+class ResourceSample:
+    """The resources of one replica's process at one stage of a soak."""
+
+    stage: str
+    region: str
+    age_seconds: int
+    resident_mib: int
+    descriptor_count: int
+
+
+@dataclass
 class Record:
     """One run."""
 
@@ -92,6 +118,8 @@ class Record:
     windows: list[Window] = field(default_factory=list)
     crashes: list[Json] = field(default_factory=list)  # Replicas that exited by themselves.
     errors: list[str] = field(default_factory=list)  # What kept the run from completing.
+    audits: list[Audit] = field(default_factory=list)
+    resource_samples: list[ResourceSample] = field(default_factory=list)
 
 
 def save_record(record: Record, path: Path) -> None:
@@ -102,6 +130,13 @@ def save_record(record: Record, path: Path) -> None:
 def load_record(path: Path) -> Record:
     """Read a record that `save_record` wrote."""
     fields = json.loads(lzma.decompress(path.read_bytes()))
-    for name, item_type in (("exchanges", Exchange), ("faults", Fault), ("windows", Window)):
+    item_types = {
+        "exchanges": Exchange,
+        "faults": Fault,
+        "windows": Window,
+        "audits": Audit,
+        "resource_samples": ResourceSample,
+    }
+    for name, item_type in item_types.items():
         fields[name] = [item_type(**item) for item in fields[name]]
     return Record(**fields)

@@ -7,7 +7,7 @@ and rejection depend on their order.
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import count
@@ -15,12 +15,13 @@ from uuid import UUID
 
 from . import imports, iso20022
 from .client import Call, Client
-from .cluster import Cluster, ClusterError
+from .cluster import Cluster, ClusterError, format_load
 from .formats import STATUS_CHANGES
 from .history import get_owner, get_region
 from .money import format_amount
 from .readers import pull_statement
 from .record import Exchange, Json
+from .sdk import SdkCaller
 
 STABLE_ACCOUNT_COUNT = 6  # For each bank. The first of each currency is hot.
 VOLATILE_ACCOUNT_COUNT = 4  # For each region. These are frozen, closed and replaced.
@@ -36,28 +37,30 @@ def get_currency(account: str) -> str:
     return "JPY" if int(account.split(":")[2]) % 3 == 0 else "EUR"
 
 
-async def send_until_answered(client: Client, call: Call, replica: int | None = None) -> Exchange:
-    """Resend `call` to `replica`, or to each in turn, until it has a definite answer."""
+async def send_until_answered(client: Client, call: Call, voter: int | None = None) -> Exchange:
+    """Resend `call` until it has a definite answer, to `members[voter]` or to each in turn."""
     deadline = client.get_time() + ANSWER_TIMEOUT_SECONDS
     for attempt in count(len(client.record.exchanges)):
-        index = attempt % client.replica_count if replica is None else replica
-        exchange = await client.send_call(call, index)
+        index = attempt % client.replica_count if voter is None else voter
+        exchange = await client.send_call(call, client.members[call.region][index])
         if exchange.status in (200, 404, 409) and not exchange.is_truncated:
             return exchange
         if client.get_time() > deadline:
             break
         await asyncio.sleep(0.2)
-    raise ClusterError(f"no answer in {ANSWER_TIMEOUT_SECONDS} s: {exchange}: {exchange.reply}")
+    message = f"no answer in {ANSWER_TIMEOUT_SECONDS} s at {format_load()}"
+    raise ClusterError(f"{message}: {exchange}: {exchange.reply}")
 
 
 class Workload:
     """Generates the requests of all banks, the treasury and the auditor."""
 
-    def __init__(self, cluster: Cluster, client: Client, seed: int) -> None:
+    def __init__(self, cluster: Cluster, client: Client, sdk: SdkCaller, seed: int) -> None:
         """Choose the accounts without opening them."""
         self.is_stopped = False
         self._cluster = cluster
         self._client = client
+        self._sdk = sdk
         self._random = random.Random(f"workload {seed}")
         self._numbers = count(1_000)
         self._highest_checkpoints: Counter[str] = Counter()
@@ -84,16 +87,14 @@ class Workload:
                 {"id": a, "currency": get_currency(a)} for a in accounts if get_owner(a) == owner
             ]
             calls.append(Call(owner, region, "/v1/accounts/batch", {"items": items}, "POST"))
-        for currency in ("EUR", "JPY"):
-            amount = format_amount(OPENING_BALANCE, currency)
-            items = [
-                {"account": a, "amount": amount} for a in accounts if get_currency(a) == currency
-            ]
-            body = {"id": self._draw_id(), "currency": currency, "items": items}
-            calls.append(Call("treasury", region, "/v1/issuances/bulk", body, "POST"))
+        calls += self._build_funding_calls(region)
         transfer = self._draw_transfer(accounts[0]) | {"credit_account": accounts[1]}
         for call in [*calls, self._build_transfer_call(transfer)]:
             await send_until_answered(self._client, call)
+
+    async def fund_accounts(self, region: str) -> None:
+        """Try to issue the opening balance again to each stable account of `region`."""
+        await asyncio.gather(*map(self._send_with_retries, self._build_funding_calls(region)))
 
     async def run_region(self, region: str, requests_per_second: float) -> None:
         """Start operations in `region` at Poisson arrivals until `is_stopped` is set."""
@@ -105,6 +106,10 @@ class Workload:
             self._send_payments: 4,
             self._query_payments: 2,
             self._import_transfers: 0.5,
+            self._send_with_sdk: 1.5,
+            self._send_batch_with_sdk: 0.5,
+            self._read_account_with_sdk: 2.5,
+            self._read_feed_with_sdk: 0.3,
             self._change_supply: 2,
             self._change_account: 3,
             self._send_invalid_request: 1,
@@ -130,6 +135,14 @@ class Workload:
                     in_flight.add(task)
                     task.add_done_callback(in_flight.discard)
                 await asyncio.sleep(self._random.expovariate(requests_per_second))
+
+    def _build_funding_calls(self, region: str) -> Iterator[Call]:
+        for currency in ("EUR", "JPY"):
+            amount = format_amount(OPENING_BALANCE, currency)
+            accounts = [a for a in self._stable[region] if get_currency(a) == currency]
+            items = [{"account": account, "amount": amount} for account in accounts]
+            body = {"id": self._draw_id(), "currency": currency, "items": items}
+            yield Call("treasury", region, "/v1/issuances/bulk", body, "POST")
 
     def _draw_chance(self, probability: float) -> bool:
         return self._random.random() < probability
@@ -188,7 +201,7 @@ class Workload:
 
     async def _send_call(self, call: Call) -> Exchange:
         return await self._client.send_call(
-            call, self._random.randrange(self._client.replica_count)
+            call, self._client.draw_replica(call.region, self._random)
         )
 
     async def _send_with_retries(self, call: Call) -> None:
@@ -258,6 +271,28 @@ class Workload:
             if not self.is_stopped:
                 content = imports.encode_file(transfers, self._random)
                 await imports.run_import(self._cluster, self._client, transfers, content)
+
+    async def _send_with_sdk(self, region: str) -> None:
+        """Send a new transfer, or resend one of any route."""
+        is_resend = self._draw_chance(0.2)
+        transfer = (
+            self._draw_earlier_transfer(region)
+            if is_resend
+            else self._draw_transfer(self._draw_account(region))
+        )
+        await self._sdk.send_transfer(self._build_transfer_call(transfer))
+
+    async def _send_batch_with_sdk(self, region: str) -> None:
+        accounts = self._random.choices(self._draw_bank_accounts(region), k=3)
+        await self._sdk.send_transfers(list(map(self._draw_transfer, accounts)))
+
+    async def _read_account_with_sdk(self, region: str) -> None:
+        """Read through any region, so that one client alternates between their checkpoints."""
+        account = self._draw_account(region)
+        await self._sdk.read_account(account, self._random.choice(self._client.regions))
+
+    async def _read_feed_with_sdk(self, region: str) -> None:
+        await self._sdk.read_feed(region, get_owner(self._draw_account(region)))
 
     async def _change_supply(self, region: str) -> None:
         account = self._draw_account(region)

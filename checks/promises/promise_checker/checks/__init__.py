@@ -6,6 +6,7 @@ from promise_checker.record import Record
 
 from . import (
     activity,
+    administration,
     availability,
     channels,
     conservation,
@@ -26,6 +27,7 @@ CHECKS: list[Check] = [
     *activity.CHECKS,
     *gateways.CHECKS,
     *privacy.CHECKS,
+    *administration.CHECKS,
     *availability.CHECKS,
 ]
 

@@ -162,7 +162,7 @@ def check_statement_coverage(history: History, _: Model, findings: Findings) -> 
             balances = later.opening_balance, earlier.closing_balance
             findings.expect_equal("carried balance", *balances, later.exchange)
         bookings.update((account, line.kind, line.id) for s in statements for line in s.lines)
-    final = {read.key: read.result for read in history.transfer_reads if read.exchange.is_final}
+    final = history.index_final_statuses()
     expected = Counter(item for result in final.values() for item in _list_bookings(result))
     for key, result in final.items() if series else ():
         route = history.attempts[key][0].exchange.get_route()
@@ -256,7 +256,9 @@ CHECKS = [
         needs_model=True,
     ),
     Check("books", check_repeatable_statements, ("other replica",)),
-    Check("books", check_statement_coverage, ("carried balance", "json", "iso20022", "import")),
+    Check(
+        "books", check_statement_coverage, ("carried balance", "json", "iso20022", "import", "sdk")
+    ),
     Check(
         "books",
         check_bank_reports,

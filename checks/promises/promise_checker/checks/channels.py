@@ -42,19 +42,13 @@ def check_final_statuses(history: History, _: Model, findings: Findings) -> None
     The only later replies that may say `held` are from a region that has yet to learn the ending:
     the source after the destination's `settled`, and the destination after the source's `refunded`.
     """
-    replies = [*history.transfer_reads] + [
-        TransferRead(attempt.exchange, key, attempt.result)
-        for key in history.list_transfers()
-        for attempt in history.attempts[key]
-        if attempt.result
-    ]
     destinations = {
         key: get_region(chained.event.request.credit_account)
         for key, chained in history.first_events.items()
         if chained.event.kind == "hold"
     }
     endings: defaultdict[Key, dict[bool, TransferRead]] = defaultdict(dict)
-    for reply in sorted(replies, key=lambda reply: reply.exchange.end):
+    for reply in sorted(_list_replies(history), key=lambda reply: reply.exchange.end):
         status = reply.result and reply.result["status"]
         is_source = reply.exchange.region == reply.key.region
         if not is_source and reply.exchange.region != destinations.get(reply.key):
@@ -78,7 +72,7 @@ def check_final_balances(history: History, _: Model, findings: Findings) -> None
 
     This uses only the requests and their reported statuses, so it does not depend on the model.
     """
-    final = {read.key: read.result for read in history.transfer_reads if read.exchange.is_final}
+    final = history.index_final_statuses()
     balances: Counter[str] = Counter()
     for key, attempts in history.attempts.items():
         attempt = next((attempt for attempt in attempts if attempt.result), None)
@@ -87,8 +81,11 @@ def check_final_balances(history: History, _: Model, findings: Findings) -> None
             request = attempt.request if attempt else parse_transfer(result)
             for account, change in list_balance_changes(request):
                 balances[account] += change
-    for key, result in final.items():
-        findings.expect_true("status", not result or result["status"] != "held", key, "is held")
+    for exchange, key, result in history.transfer_reads:
+        if exchange.is_final:
+            subject = "status" if exchange.region == key.region else "destination"
+            is_held = result and result["status"] == "held"
+            findings.expect_true(subject, not is_held, exchange, key, "is held")
     for exchange, results in history.local_reads:
         for account, result in results.items() if exchange.is_final else ():
             actual = [
@@ -98,9 +95,37 @@ def check_final_balances(history: History, _: Model, findings: Findings) -> None
             findings.expect_equal("account", actual, [balances[account], 0], exchange, account)
 
 
+def check_outage_holds(history: History, _: Model, findings: Findings) -> None:
+    """While every link is cut, a new hold is not credited or refunded, whatever its deadline."""
+    send_times = history.compute_send_times()
+    windows = [w for w in history.record.windows if w.kind in ("outage", "cut_off")]
+    for exchange, key, result in _list_replies(history):
+        chained = history.first_events.get(key)
+        if not chained or chained.event.kind != "hold":
+            continue
+        sent = send_times.get(key, 0)
+        if any(w.start <= sent and w.contains_exchange(exchange) for w in windows):
+            status = result and result["status"]
+            if exchange.region == key.region:
+                findings.expect_true("source", status in (None, "held"), exchange, key, status)
+            else:
+                findings.expect_equal("other region", status, None, exchange, key)
+
+
+def _list_replies(history: History) -> list[TransferRead]:
+    """Return each reply with a transfer's status, to a read or to a write."""
+    return history.transfer_reads + [
+        TransferRead(attempt.exchange, key, attempt.result)
+        for key in history.list_transfers()
+        for attempt in history.attempts[key]
+        if attempt.result
+    ]
+
+
 CHECKS = [
     Check("P2", check_exactly_once, ("credit", "refund", "content"), needs_model=True),
     Check("P2", check_channel_order, ("hold", "decision", "resolution"), needs_model=True),
     Check("P2", check_final_statuses, ("same region", "other region")),
-    Check("P2", check_final_balances, ("status", "account")),
+    Check("P2", check_final_balances, ("status", "destination", "account")),
+    Check("P2", check_outage_holds, ("source",)),
 ]

@@ -35,6 +35,6 @@ def check_import_results(history: History, _: Model, findings: Findings) -> None
 
 
 CHECKS = [
-    Check("routes", check_gateway_content, ("iso20022", "import")),
+    Check("routes", check_gateway_content, ("iso20022", "import", "sdk")),
     Check("routes", check_import_results, ("exit code", "position")),
 ]

@@ -22,6 +22,8 @@ from promise_checker.record import Exchange, Json
 from .conservation import get_heights
 from .findings import Check, Findings
 
+# A replacement adds a learner, promotes it and removes a voter.
+SET_COUNTS_BY_COMMAND = {"rotate-key": 1, "replace-replica": 3}
 ACCOUNT_REQUESTS = ("open", *STATUS_CHANGES)
 # A receipt for a hold stays valid for the transfer's later statuses.
 STATUSES_BY_KIND = {
@@ -44,16 +46,17 @@ def check_key_rotations(history: History, _: Model, findings: Findings) -> None:
     for exchange, member_set in history.member_sets:
         with findings.expect_valid("member set", exchange):
             trust_root.add_member_set(member_set)
-    rotations = Counter(
-        f.arguments[1] for f in history.record.faults if f.arguments[0] == "rotate-key"
-    )
+    set_counts: Counter[str] = Counter()
+    for name, *arguments in (fault.arguments for fault in history.record.faults):
+        if name in SET_COUNTS_BY_COMMAND:
+            set_counts[arguments[0]] += SET_COUNTS_BY_COMMAND[name]
     for exchange in history.exchanges:
         if exchange.is_final and exchange.path == "/v1/member-sets" and exchange.status == 200:
-            expected = rotations[exchange.region]
+            expected = set_counts[exchange.region]
             findings.expect_equal("set number", exchange.reply["number"], expected, exchange)
     for exchange, receipt in history.receipts:
         region = receipt.header.region
-        if not rotations[region]:
+        if not set_counts[region]:
             continue
         # `receipts` reports an invalid one.
         with suppress(EvidenceError):

@@ -15,7 +15,15 @@ from itertools import accumulate
 from typing import Generic, NamedTuple, TypeVar
 
 from promise_checker.formats import Position
-from promise_checker.history import History, Key, get_key, get_position, get_query, get_region
+from promise_checker.history import (
+    History,
+    Key,
+    get_key,
+    get_position,
+    get_query,
+    get_region,
+    parse_time,
+)
 from promise_checker.iso20022 import format_status
 from promise_checker.model import END_INDEX, START, Account, Model
 from promise_checker.record import Exchange, Json
@@ -168,6 +176,17 @@ def check_checkpoint_monotonicity(history: History, _: Model, findings: Findings
             findings.expect_true("min_checkpoint", number >= int(minimum), exchange, number)
 
 
+def check_client_monotonicity(history: History, _: Model, findings: Findings) -> None:
+    """The numbers that one SDK client reads never decrease, whichever regions it asks."""
+    watermarks: defaultdict[str, _Watermark[int]] = defaultdict(lambda: _Watermark(0))
+    for exchange, _results in history.remote_reads:
+        if exchange.is_by_sdk:
+            number, watermark = exchange.reply["checkpoint"], watermarks[exchange.credential]
+            highest, predecessor = watermark.get_highest(exchange.start)
+            findings.expect_true("read", number >= highest, exchange, number, predecessor, highest)
+            watermark.add_value(exchange, number)
+
+
 def check_remote_balances(history: History, model: Model, findings: Findings) -> None:
     """A remote read equals the account's state at its region's head in the named checkpoint."""
     checkpoints = history.index_checkpoints()
@@ -183,18 +202,18 @@ def check_remote_balances(history: History, model: Model, findings: Findings) ->
         subject = "account" if result else "missing account"
         findings.expect_true(subject, state.matches_reply(result), exchange, exchange.reply, state)
         if result:
-            findings.expect_equal(
-                "as_of", result["as_of"], checkpoint["heads"][region]["time"], exchange
-            )
+            times = result["as_of"], checkpoint["heads"][region]["time"]
+            findings.expect_equal("as_of", *map(parse_time, times), exchange)
 
 
 CHECKS = [
     Check(
         "P4",
         check_linearizability,
-        ("write", "status read", "account read", "account lookup", "iso20022", "import"),
+        ("write", "status read", "account read", "account lookup", "iso20022", "import", "sdk"),
         needs_model=True,
     ),
     Check("P4", check_checkpoint_monotonicity, ("remote read", "latest", "min_checkpoint")),
+    Check("P4", check_client_monotonicity, ("read",)),
     Check("P4", check_remote_balances, ("account", "missing account", "as_of"), needs_model=True),
 ]

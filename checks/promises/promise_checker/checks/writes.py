@@ -6,11 +6,13 @@ from promise_checker.formats import Position
 from promise_checker.history import (
     FIRST_EVENT_KINDS,
     History,
+    Key,
     get_key,
     get_position,
     parse_transfer,
 )
 from promise_checker.model import Model
+from promise_checker.record import Json
 
 from .findings import Check, Findings
 
@@ -28,20 +30,17 @@ def check_fixed_positions(history: History, _: Model, findings: Findings) -> Non
 
 def check_durability(history: History, _: Model, findings: Findings) -> None:
     """After all faults, every replica has every acknowledged transfer, as it was acknowledged."""
-    final_reads = {
-        (read.key, read.exchange.replica): read
-        for read in history.transfer_reads
-        if read.exchange.is_final
-    }
+    final_reads: defaultdict[Key, dict[int, Json]] = defaultdict(dict)
+    for exchange, key, result in history.transfer_reads:
+        if exchange.is_final and exchange.region == key.region:
+            final_reads[key][exchange.replica] = result
     replica_count = len(history.record.trust_root["regions"][0]["replica_keys"])
     for key in history.list_transfers() if final_reads else ():
         if not (attempt := next((a for a in history.attempts[key] if a.result), None)):
             continue
-        for replica in range(replica_count):
-            read = final_reads.get((key, replica))
-            actual = (
-                read and read.result and (parse_transfer(read.result), get_position(read.result))
-            )
+        findings.expect_equal("replicas", len(final_reads[key]), replica_count, attempt.exchange)
+        for replica, result in final_reads[key].items():
+            actual = result and (parse_transfer(result), get_position(result))
             expected = attempt.request, get_position(attempt.result)
             findings.expect_equal(
                 "transfer", actual, expected, attempt.exchange, f"replica {replica}"
@@ -75,6 +74,9 @@ def check_refused_writes(history: History, _: Model, findings: Findings) -> None
             findings.expect_equal("refused transfer", result, None, exchange, key)
         elif result:
             findings.expect_true("content", parse_transfer(result) in possible, exchange, result)
+    for attempt in history.list_attempts():
+        if attempt.exchange.status == 429:  # The final lookups above cover these.
+            findings.examined_counts["overloaded"] += 1
     for exchange in history.record.exchanges:
         if exchange.expected_status and exchange.status in range(200, 429):
             findings.expect_equal(
@@ -127,7 +129,9 @@ CHECKS = [
     Check("P1", check_durability, ("transfer",)),
     Check("P1", check_majority_required, ("write", "read")),
     Check("P1", check_idempotency, ("resend", "conflict")),
-    Check("P1", check_refused_writes, ("refused transfer", "content", "invalid request")),
+    Check(
+        "P1", check_refused_writes, ("refused transfer", "content", "invalid request", "overloaded")
+    ),
     Check(
         "P1",
         check_outcomes,
