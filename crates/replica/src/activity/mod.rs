@@ -43,7 +43,7 @@ use zledger_types::{AccountId, BankId, MAX_REGION_COUNT};
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
 use self::node::Level;
-pub(crate) use self::reader::ActivityReader;
+pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
 use self::tree::{FANOUT, Tree};
 
 /// Starts the name of every file of the index.

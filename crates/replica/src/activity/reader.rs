@@ -13,6 +13,9 @@ use crate::history::{ExecutedBlock, History};
 /// A page ends once its blocks have this weight, which bounds its cost at about 100 ms.
 pub(super) const MAX_PAGE_WEIGHT: usize = 1 << 20;
 
+/// A larger page is read at low priority. A smaller one is rarely worth a thread of its own.
+pub(crate) const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
+
 /// A short-lived view of the activity up to one height.
 pub(crate) struct ActivityReader<'a> {
     history: &'a History,

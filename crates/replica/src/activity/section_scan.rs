@@ -11,8 +11,12 @@ use parking_lot::Mutex;
 use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId};
 
 use super::entries::{BorrowedEntry, visit_entries};
-use super::reader::MAX_PAGE_WEIGHT;
+use super::reader::{MAX_FOREGROUND_ITEM_COUNT, MAX_PAGE_WEIGHT};
 use super::{ActivityReader, ChannelCounts};
+
+/// The segments of a small page that the calling thread scans before it starts workers, so that a
+/// quiet account waits for no low-priority thread.
+const MAX_FOREGROUND_SEGMENT_COUNT: usize = 8;
 
 /// Selects the entries that change an account's balance, or its open holds.
 #[derive(Clone, Copy)]
@@ -91,12 +95,17 @@ impl ActivityReader<'_> {
             progress.results.push(Ok(Vec::new()));
             Some((progress.results.len() - 1, heights))
         };
-        run_workers(&|| {
-            while let Some((index, heights)) = take_segment() {
-                let result = heights.and_then(|heights| self.scan_segment(heights, filter));
-                shared.lock().1.store_result(index, result);
-            }
-        })?;
+        let scan_next_segment = || {
+            let Some((index, heights)) = take_segment() else { return false };
+            let result = heights.and_then(|heights| self.scan_segment(heights, filter));
+            shared.lock().1.store_result(index, result);
+            true
+        };
+        let is_small = item_count <= MAX_FOREGROUND_ITEM_COUNT;
+        let foreground_count = if is_small { MAX_FOREGROUND_SEGMENT_COUNT } else { 0 };
+        if (0..foreground_count).all(|_| scan_next_segment()) {
+            run_workers(&|| while scan_next_segment() {})?;
+        }
         let results: io::Result<Vec<_>> = shared.into_inner().1.results.into_iter().collect();
         Ok(results?.into_iter().flatten().collect())
     }

@@ -8,10 +8,7 @@ use zledger_types::{
 
 use super::Service;
 use crate::Ports;
-use crate::activity::{ActivityReader, Boundary};
-
-/// A larger page is read at low priority. A smaller one is not worth a thread of its own.
-const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
+use crate::activity::{ActivityReader, Boundary, MAX_FOREGROUND_ITEM_COUNT};
 
 impl<P: Ports> Service<P> {
     /// Reads, linearizably, from 1 to `limit` entries of `bank` after `after_sequence`.
@@ -62,13 +59,7 @@ impl<P: Ports> Service<P> {
     ) -> Result<StatementPage, ServiceError> {
         self.wait_until_current().await?;
         let last_height = cursor.last_height;
-        let run_workers = |work: &(dyn Fn() + Sync)| {
-            if limit > MAX_FOREGROUND_ITEM_COUNT {
-                return self.ports.run_workers(work);
-            }
-            work();
-            Ok(())
-        };
+        let run_workers = |work: &(dyn Fn() + Sync)| self.ports.run_workers(work);
         let page = self.read_activity(
             |boundary| boundary.height >= last_height,
             |reader| reader.read_statement(cursor, limit, run_workers),
