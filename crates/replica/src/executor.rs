@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::Entry;
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
-use zledger_types::{Block, Command, Control, LinkMode, RegionView};
+use zledger_types::{Block, Command, Control, RegionView};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
@@ -152,7 +152,7 @@ impl Executor {
             account_count: self.ledger.account_count() as u64,
             delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
             rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
-            is_draining: view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling),
+            is_draining: view.is_reconciling(),
         }
     }
 

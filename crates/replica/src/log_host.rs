@@ -2,13 +2,20 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 
 use zledger_consensus::WriteBatch;
 use zledger_storage::{LogWriter, Preallocator};
+use zledger_types::LinkMode;
 
+use crate::context::Context;
 use crate::{Actor, NodeInput, Ports};
 
 const PREALLOCATION_INTERVAL_US: u64 = 50_000;
+/// A delivered hold without a reference, with its share of the outcomes and the framing.
+const LOG_BYTES_PER_HOLD: u64 = 36;
+/// A start reads the unused segments, so this bounds its time.
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Makes write batches durable. All batches that queue up during one sync share the next.
 pub struct LogHost {
@@ -39,8 +46,29 @@ impl Actor for LogHost {
     }
 }
 
-/// Prepares the next log segment ahead of [`LogHost`].
-pub struct Preallocation(pub(crate) Preallocator);
+/// Prepares log segments ahead of [`LogHost`].
+pub struct Preallocation {
+    context: Arc<Context>,
+    preallocator: Preallocator,
+}
+
+impl Preallocation {
+    pub(crate) fn new(context: Arc<Context>) -> Self {
+        Self { preallocator: context.history.log.get_preallocator(), context }
+    }
+
+    /// Returns the log space for the replay that follows an outage, assuming that each peer buffers
+    /// as many holds as this region does. The replay uses that space without replacing it.
+    fn get_reserve_bytes(&self) -> u64 {
+        let view = self.context.history.get_view();
+        if view.is_reconciling() || self.context.health.is_low_on_space() {
+            return 0;
+        }
+        let autonomous = view.peers.iter().filter(|peer| peer.link.mode == LinkMode::Autonomous);
+        let hold_count: u64 = autonomous.map(|peer| peer.sent_count - peer.resolved_count).sum();
+        (hold_count * LOG_BYTES_PER_HOLD).min(MAX_RESERVE_BYTES)
+    }
+}
 
 impl Actor for Preallocation {
     type Input = Infallible;
@@ -50,7 +78,8 @@ impl Actor for Preallocation {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let delay_us = if self.0.run_step()? { 5_000 } else { PREALLOCATION_INTERVAL_US };
+        let is_more_due = self.preallocator.run_step(self.get_reserve_bytes())?;
+        let delay_us = if is_more_due { 5_000 } else { PREALLOCATION_INTERVAL_US };
         Ok(Some(ports.now().monotonic_us + delay_us))
     }
 }

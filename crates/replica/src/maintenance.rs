@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_storage::{Disk, IndexMaintainer};
-use zledger_types::LinkMode;
 
 use crate::activity::ActivityMaintainer;
 use crate::context::Context;
@@ -102,8 +101,7 @@ impl Maintenance {
     }
 
     fn is_draining(&self) -> bool {
-        let view = self.context.history.get_view();
-        view.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
+        self.context.history.get_view().is_reconciling()
     }
 
     /// Returns the number of bytes written.

@@ -82,7 +82,6 @@ impl<P: Ports> Replica<P> {
             holder_count: settings.mirror_holder_count.min(replica_count),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
-        let preallocation = Preallocation(log.get_preallocator());
         let (secret, cache_weight) = (&identity.index_secret, settings.block_cache_weight);
         let context = Arc::new(Context {
             incarnation,
@@ -112,7 +111,7 @@ impl<P: Ports> Replica<P> {
         Ok(Self {
             node: Node::new(context.clone(), consensus, incarnation),
             log: LogHost::new(writer),
-            preallocation,
+            preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayHost::new(context.clone(), incarnation),
             mirror: MirrorHost::new(context.clone(), mirror),

@@ -56,7 +56,9 @@ impl BlockResults {
 
     /// Hashes the events of `block`.
     pub fn build_tree(&self, block: &Block) -> MemoryTree {
-        let (mut leaves, mut buffer) = (Vec::with_capacity(block.requests.len()), Vec::new());
+        let mut event_count = 0;
+        self.visit_events(block, |_| event_count += 1);
+        let (mut leaves, mut buffer) = (Vec::with_capacity(event_count), Vec::new());
         self.visit_events(block, |event| {
             buffer.clear();
             event.encode_into(&mut buffer);

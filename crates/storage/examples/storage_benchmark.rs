@@ -123,7 +123,7 @@ fn run_log_writer(
     Log::format(disk)?;
     let (mut writer, reader) = Log::open(disk.clone(), LogOptions::default())?;
     let preallocator = reader.get_preallocator();
-    let run_step = || Ok(is_zero_filled && preallocator.run_step()?);
+    let run_step = || Ok(is_zero_filled && preallocator.run_step(0)?);
     // The first segment is always zero-filled, so the measurement starts after it.
     let mut entry = Entry { term: 1, payload: vec![1; 256 << 10].into(), ..Entry::default() };
     while entry.index < 16 {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkState, Membership, RegionId,
+    LinkMode, LinkState, Membership, RegionId,
 };
 
 /// A copy of the cross-region state after one block.
@@ -30,6 +30,13 @@ pub struct RegionView {
     pub administration: Arc<Administration>,
     /// The replicas and keys of all regions.
     pub membership: Arc<Membership>,
+}
+
+impl RegionView {
+    /// Returns whether any link is replaying the backlog of an outage.
+    pub fn is_reconciling(&self) -> bool {
+        self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
+    }
 }
 
 /// The cursors and link state for one other region.

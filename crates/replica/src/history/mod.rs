@@ -178,7 +178,8 @@ impl History {
     }
 
     fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let (mut pairs, mut resolutions) = (Vec::new(), Vec::new());
+        let event_count = block.record.header.events.size as usize;
+        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
         block.visit_events(|index, event| {
             let position = Position { height: block.height(), index };
             match event {

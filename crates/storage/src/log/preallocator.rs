@@ -1,10 +1,13 @@
-//! Prepares the next segment in the background.
+//! Prepares the next segments in the background.
 //!
 //! A sync of blocks that were only reserved must also update the file system's metadata, and a
 //! sync of blocks that were already written need not. So the next segment is filled with zeros.
 //! Filling it at full speed would delay the syncs of every log on the device, so the filling
-//! follows the writer's progress through the active segment. See `journal/log-store.md`.
+//! follows the writer's progress through the active segment. A caller that expects a burst can
+//! have more filled beforehand, which halves the bytes written during that burst. See
+//! `journal/log-store.md`.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,7 +24,7 @@ const STEP_BYTES: u64 = 256 << 10;
 /// The next segment is filled completely when this share of the active one is used.
 const COMPLETION_PERCENT: u64 = 90;
 
-/// Creates and zero-fills the log's next segment. It only lowers latency: the writer creates the
+/// Creates and zero-fills the log's next segments. It only lowers latency: the writer creates a
 /// segment itself if necessary, and takes one that is partly filled.
 #[derive(Clone, Debug)]
 pub struct Preallocator {
@@ -33,45 +36,57 @@ struct Shared {
     disk: Arc<dyn Disk>,
     options: LogOptions,
     /// Locked while zeros are written, so that they cannot overwrite the writer's data.
-    spare: Mutex<Spare>,
+    spares: Mutex<Spares>,
     /// Bytes that the writer has used of the active segment.
     used_bytes: AtomicU64,
     failure: FailureLatch,
 }
 
+/// The segments after the active one. All but the last are filled completely.
+#[derive(Debug)]
+struct Spares {
+    first_sequence: u64,
+    segments: VecDeque<Spare>,
+}
+
 #[derive(Debug)]
 struct Spare {
-    sequence: u64,
-    segment: Option<Arc<Segment>>,
+    segment: Arc<Segment>,
+    size: u64,
     /// File offset up to which zeros were written.
     filled_offset: u64,
 }
 
-impl Spare {
-    fn new(sequence: u64) -> Self {
-        Self { sequence, segment: None, filled_offset: SECTOR_SIZE as u64 }
-    }
-}
-
 impl Preallocator {
     pub(super) fn new(disk: Arc<dyn Disk>, options: LogOptions, next_sequence: u64) -> Self {
-        let spare = Mutex::new(Spare::new(next_sequence));
+        let spares = Spares { first_sequence: next_sequence, segments: VecDeque::new() }.into();
         let (used_bytes, failure) = Default::default();
-        Self { shared: Arc::new(Shared { disk, options, spare, used_bytes, failure }) }
+        Self { shared: Arc::new(Shared { disk, options, spares, used_bytes, failure }) }
     }
 
-    /// Writes and syncs at most 256 KiB. Returns whether more work is due now.
+    /// Writes and syncs at most 256 KiB, to stay a segment and `reserve_bytes` ahead of the writer.
+    /// Returns whether more work is due now.
     ///
     /// Work becomes due as the log grows, so call this every few milliseconds.
-    pub fn run_step(&self) -> io::Result<bool> {
+    pub fn run_step(&self, reserve_bytes: u64) -> io::Result<bool> {
         self.shared.failure.run_guarded(|| {
-            let mut spare = self.shared.spare.lock();
-            let segment = self.ensure_created(&mut spare)?;
-            let Some(end) = self.get_due_step_end(&spare) else { return Ok(false) };
-            segment.write_zeros(spare.filled_offset..end)?;
-            spare.filled_offset = end;
-            let is_more_due = self.get_due_step_end(&spare).is_some();
-            drop(spare);
+            let mut spares = self.shared.spares.lock();
+            if spares.segments.is_empty() {
+                self.create_spare(&mut spares)?;
+            }
+            if !self.is_step_due(&spares, reserve_bytes) {
+                return Ok(false);
+            }
+            if spares.segments.back().is_some_and(|last| last.filled_offset == last.size) {
+                self.create_spare(&mut spares)?;
+            }
+            let last = spares.segments.back_mut().expect("a spare was created");
+            let end = (last.filled_offset + 1).next_multiple_of(STEP_BYTES).min(last.size);
+            last.segment.write_zeros(last.filled_offset..end)?;
+            last.filled_offset = end;
+            let segment = last.segment.clone();
+            let is_more_due = self.is_step_due(&spares, reserve_bytes);
+            drop(spares);
             segment.file.sync()?;
             Ok(is_more_due)
         })
@@ -83,32 +98,35 @@ impl Preallocator {
 
     /// Returns the next segment, which exists durably.
     pub(super) fn take_segment(&self) -> io::Result<Segment> {
-        let mut spare = self.shared.spare.lock();
-        let sequence = self.ensure_created(&mut spare)?.sequence;
-        *spare = Spare::new(sequence + 1);
+        let mut spares = self.shared.spares.lock();
+        if spares.segments.is_empty() {
+            self.create_spare(&mut spares)?;
+        }
+        let sequence = spares.first_sequence;
+        spares.segments.pop_front();
+        spares.first_sequence += 1;
         self.record_progress(0);
         // Linux reports a writeback error once per handle. With a shared handle, a concurrent
         // `run_step` could consume an error that the writer must see.
         Segment::open(&*self.shared.disk, SegmentName { sequence, first_index: None })
     }
 
-    /// Returns the file offset at which the next step ends, if that step is due.
-    fn get_due_step_end(&self, spare: &Spare) -> Option<u64> {
+    fn is_step_due(&self, spares: &Spares, reserve_bytes: u64) -> bool {
         let options = &self.shared.options;
-        let size = options.get_segment_size(spare.sequence);
+        let next_size = options.get_segment_size(spares.first_sequence);
         let completion_bytes =
-            options.get_segment_size(spare.sequence - 1) * COMPLETION_PERCENT / 100;
-        let due_offset = size * self.shared.used_bytes.load(Ordering::Relaxed) / completion_bytes;
-        let end = (spare.filled_offset + 1).next_multiple_of(STEP_BYTES).min(size);
-        (spare.filled_offset < end && end <= due_offset).then_some(end)
+            options.get_segment_size(spares.first_sequence - 1) * COMPLETION_PERCENT / 100;
+        let used_bytes = self.shared.used_bytes.load(Ordering::Relaxed).min(completion_bytes);
+        let due_bytes = next_size * used_bytes / completion_bytes + reserve_bytes;
+        let filled_bytes: u64 = spares.segments.iter().map(|spare| spare.filled_offset).sum();
+        (filled_bytes + 1).next_multiple_of(STEP_BYTES.min(next_size)) <= due_bytes
     }
 
-    fn ensure_created(&self, spare: &mut Spare) -> io::Result<Arc<Segment>> {
-        if let Some(segment) = &spare.segment {
-            return Ok(segment.clone());
-        }
-        let size = self.shared.options.get_segment_size(spare.sequence);
-        let segment = Segment::create(&*self.shared.disk, spare.sequence, size)?;
-        Ok(spare.segment.insert(Arc::new(segment)).clone())
+    fn create_spare(&self, spares: &mut Spares) -> io::Result<()> {
+        let sequence = spares.first_sequence + spares.segments.len() as u64;
+        let size = self.shared.options.get_segment_size(sequence);
+        let segment = Arc::new(Segment::create(&*self.shared.disk, sequence, size)?);
+        spares.segments.push_back(Spare { segment, size, filled_offset: SECTOR_SIZE as u64 });
+        Ok(())
     }
 }

@@ -113,7 +113,8 @@ fn run_until_failure(
         *allowed = vec![model.clone()];
         check_random_read(&reader, &model, rng);
         if rng.random_bool(0.1) {
-            reader.get_preallocator().run_step()?;
+            let reserve_bytes = if rng.random() { 3 * OPTIONS.max_segment_bytes } else { 0 };
+            while reader.get_preallocator().run_step(reserve_bytes)? {}
         }
         for _ in 0..rng.random_range(1..3) {
             model.append_randomly(&mut writer, rng);
@@ -241,6 +242,25 @@ fn invalid_calls_are_rejected() {
 }
 
 #[test]
+fn reserve_is_used_without_being_replaced() {
+    let (disk, mut writer, reader) = create_log();
+    let count_segments_after_filling = |reserve_bytes| {
+        while reader.get_preallocator().run_step(reserve_bytes).unwrap() {}
+        disk.list().unwrap().len()
+    };
+    assert_eq!(count_segments_after_filling(0), 2);
+    let reserved_count = count_segments_after_filling(5 * OPTIONS.max_segment_bytes);
+    assert!((7..=8).contains(&reserved_count), "{reserved_count}");
+    for index in 1..=100 {
+        writer.append(&HardState::default(), &[create_entry(index, 700)]).unwrap();
+        writer.sync().unwrap();
+        assert_eq!(count_segments_after_filling(0), reserved_count);
+    }
+    let (_, reader) = Log::open(share_disk(&disk), OPTIONS).unwrap();
+    assert_eq!(read_all(&reader).unwrap().len(), 100);
+}
+
+#[test]
 fn real_files_serve_concurrent_reader_and_preallocator() {
     const LAST_INDEX: u64 = 400;
     let create_sized_entry = |index| create_entry(index, if index == 200 { 8 << 20 } else { 333 });
@@ -251,7 +271,7 @@ fn real_files_serve_concurrent_reader_and_preallocator() {
     thread::scope(|scope| {
         scope.spawn(|| {
             while reader.get_last_index() < LAST_INDEX {
-                reader.get_preallocator().run_step().unwrap();
+                reader.get_preallocator().run_step(OPTIONS.max_segment_bytes).unwrap();
                 let index = reader.get_last_index();
                 if index > 0 {
                     let entries = reader.read_entries(index, index + 1, 0).unwrap();
