@@ -77,9 +77,4 @@ impl Node {
             batcher.push_command(Command::Control(Control::RecordAttestation(attestation)));
         }
     }
-
-    /// Returns the height up to which clients may be answered.
-    pub(super) fn get_answerable_height(&self) -> u64 {
-        if self.context.is_execution_confirmed() { self.dispatched_height } else { 0 }
-    }
 }

@@ -4,10 +4,13 @@
 mod admission;
 mod batcher;
 mod disk;
+mod dispatch;
 mod fanout;
 mod handover;
 mod membership;
+mod message;
 mod pacer;
+mod proposal;
 mod reads;
 mod seal_timer;
 mod tickets;
@@ -17,126 +20,26 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_consensus::{Consensus, Entry, Marker, Status};
+use zledger_consensus::{Consensus, Marker, Status};
 use zledger_storage::LogReader;
+use zledger_types::Now;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Command, DiskAttestation, Now, Position, ReplicaSignature, Request};
 
 use self::batcher::{Answer, Batcher};
 use self::disk::DiskState;
 use self::fanout::Fanout;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
+pub use self::message::{Leadership, NodeInput, NodeMessage, Placement, Submission, SubmitError};
 use self::reads::Reads;
-use self::tickets::{SubmitReply, Tickets};
+use self::tickets::Tickets;
 use crate::context::Context;
-use crate::executor::Query;
-use crate::{Actor, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Ports};
+use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
-/// The most payload that may wait in the executor's queue.
-const MAX_UNEXECUTED_BYTES: u64 = 2 << 20;
-/// The largest block that another round may overlap: about 20 transfers. Behind a larger one, the
-/// saved wait is not worth the smaller batches.
-const MAX_OVERLAPPED_BYTES: usize = 1024;
-
-/// An input of [`Node`].
-pub enum NodeInput {
-    /// A message from the replica with the index.
-    Message(u8, NodeMessage),
-    /// The connection with the replica closed.
-    Disconnected(u8),
-    /// The write batches up to this number are durable.
-    Persisted(u64),
-    /// The executor has advanced.
-    Executed,
-    /// Orders a submission. The reply follows its execution on this replica.
-    Submit {
-        /// The requests.
-        submission: Submission,
-        /// The monotonic time at which to give up.
-        deadline_us: u64,
-        /// Receives the position of each request.
-        reply: SubmitReply,
-    },
-    /// Runs a query on a state that includes every block committed so far.
-    Read {
-        /// The query, which is dropped at the deadline.
-        query: Query,
-        /// The monotonic time at which to give up.
-        deadline_us: u64,
-    },
-    /// Orders a command, unless the leadership has ended.
-    Propose(Leadership, Command),
-    /// An operator attested the disk.
-    AttestDisk,
-    /// An operator asks about the members, or for another leader.
-    Membership(MembershipInput),
-}
-
-/// One uninterrupted period in which this replica accepts proposals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Leadership {
-    /// The regional term.
-    pub term: u64,
-    /// The end of the log when the period began.
-    pub start_height: u64,
-}
-
-/// Requests whose keys are not in the chain up to `covered_height`, and whose sender's credential
-/// is not revoked up to there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Submission {
-    pub(crate) covered_height: u64,
-    pub(crate) requests: Vec<Request>,
-}
-
-/// Where the leader put a submission.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Placement {
-    /// A block that was proposed after the submission arrived. No position is above it.
-    height: u64,
-    /// For each request, its position, or that of an earlier request with the same key.
-    positions: Vec<Position>,
-}
-
-/// The reason why a submission has no positions. Only `Unknown` may have changed anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SubmitError {
-    /// No leader was known by the deadline.
-    NoLeader,
-    /// The bank's share of the leader's queue is full.
-    Overloaded,
-    /// The leader cannot check all keys above `covered_height`.
-    StaleLookup,
-    /// The leader changed, or did not commit by the deadline.
-    Unknown,
-}
-
-/// A message between the nodes of one region.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum NodeMessage {
-    /// Part of the consensus protocol.
-    Consensus(zledger_consensus::Message),
-    /// A submission for the leader of `term`.
-    Forward {
-        /// The sender's term.
-        term: u64,
-        /// Identifies the submission at the sender.
-        ticket: u64,
-        /// The requests.
-        submission: Submission,
-    },
-    /// The leader's answer to a `Forward` with the ticket.
-    Answer(u64, Result<Placement, SubmitError>),
-    /// An attestation for the leader to record.
-    Attestation(Box<DiskAttestation>),
-    /// A signature, for the leader, of the pending member set with the number.
-    Endorsement(u32, Box<ReplicaSignature>),
-}
 
 /// The stored form of the rejoin marker.
 #[derive(Serialize, Deserialize)]
@@ -261,46 +164,6 @@ impl Node {
         status
     }
 
-    fn forward_submissions(&mut self, status: Status, ports: &impl Ports) {
-        let Some(leader) = status.leader else { return };
-        for (ticket, submission) in self.tickets.take_unsent() {
-            let message = NodeMessage::Forward { term: status.term, ticket, submission };
-            self.send_message(leader, message, ports);
-        }
-    }
-
-    /// Batching is self-clocked: a round starts when the previous one is committed, or, with
-    /// [`overlap_rounds`](crate::Settings::overlap_rounds), when only one small block is not.
-    fn can_start_round(&self, last_index: u64) -> bool {
-        let can_overlap =
-            self.context.settings.overlap_rounds && self.proposed_bytes <= MAX_OVERLAPPED_BYTES;
-        last_index <= self.dispatched_height + u64::from(can_overlap)
-    }
-
-    /// Proposes the blocks that are due, and returns when the next one may be.
-    fn propose_blocks(&mut self, now: Now, ports: &impl Ports) -> Option<u64> {
-        let last_index = self.consensus.get_status().last_index;
-        let can_start_round = self.can_start_round(last_index);
-        let (_, batcher) = self.leader_state.as_mut()?;
-        batcher.advance(now, self.context.history.get_height());
-        if !can_start_round {
-            return None;
-        }
-        let due_time_us = batcher.get_due_time_us();
-        if due_time_us > now.monotonic_us {
-            return Some(due_time_us);
-        }
-        let (blocks, answers) = batcher.build_round(last_index + 1, now);
-        for (height, block) in (last_index + 1..).zip(blocks) {
-            let payload = block.encode();
-            self.proposed_bytes = payload.len();
-            let index = self.consensus.propose(payload.into());
-            assert_eq!(index, Some(height), "a leader appends at the end of its log");
-        }
-        answers.into_iter().for_each(|answer| self.send_answer(answer, ports));
-        None
-    }
-
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
         let output = self.consensus.poll_output()?;
         if let Some(marker) = output.marker {
@@ -321,47 +184,6 @@ impl Node {
             self.reads.handle_grant(grant);
         }
         Ok(())
-    }
-
-    /// Passes committed blocks to the executor, followed by the queries that waited for them.
-    fn dispatch_committed(&mut self, status: Status, ports: &impl Ports) -> io::Result<()> {
-        let executed_height = self.context.history.get_height();
-        while let Some((_, byte_count)) =
-            self.unexecuted.pop_front_if(|(height, _)| *height <= executed_height)
-        {
-            self.unexecuted_bytes -= byte_count;
-        }
-        let mut entries = match MAX_UNEXECUTED_BYTES.saturating_sub(self.unexecuted_bytes) {
-            0 => Vec::new(),
-            window => self.consensus.take_committed(window.min(MAX_UNEXECUTED_BYTES / 4))?,
-        };
-        // A client is answered right after its own block, ahead of the heavy block of its round.
-        if let Some(first) = entries.first()
-            && let Some(height) = self.tickets.get_first_placed_height()
-            && (first.index..first.index + entries.len() as u64 - 1).contains(&height)
-        {
-            let later = entries.split_off((height + 1 - first.index) as usize);
-            self.dispatch(std::mem::replace(&mut entries, later), status, ports);
-        }
-        self.dispatch(entries, status, ports);
-        Ok(())
-    }
-
-    fn dispatch(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
-        if let Some(last) = entries.last() {
-            self.dispatched_height = last.index;
-            let byte_count = entries.iter().map(|entry| entry.payload.len() as u64 + 64).sum();
-            self.unexecuted.push_back((last.index, byte_count));
-            self.unexecuted_bytes += byte_count;
-        }
-        let height = self.get_answerable_height();
-        let queries: Vec<_> =
-            self.tickets.take_committed(height).chain(self.reads.take_ready(height)).collect();
-        if !entries.is_empty() || !queries.is_empty() {
-            let needs_reply = !entries.is_empty()
-                && (status.is_leader || self.dispatched_height < status.commit_index);
-            ports.send(ExecutorInput::Execute { entries, queries, needs_reply });
-        }
     }
 }
 
