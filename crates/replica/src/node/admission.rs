@@ -19,7 +19,7 @@ struct Generation {
     last_height: u64,
 }
 
-/// Every key that the leader has placed above `floor_height`.
+/// Every key that the leader has proposed above `floor_height`.
 pub(super) struct RecentKeys {
     floor_height: u64,
     /// Oldest first.

@@ -14,7 +14,7 @@ use zledger_types::{BankId, Block, Command, MAX_BATCH_SIZE, Now, Position, Regio
 use super::admission::RecentKeys;
 use super::pacer::Pacer;
 use super::seal_timer::{SealTimer, Unsealed};
-use super::{Placement, Submission, SubmitError};
+use super::{AssignedPositions, Submission, SubmitError};
 use crate::fair_queue::FairQueue;
 
 /// Submissions up to this weight overtake heavier ones, and their latency steers the pacer.
@@ -29,9 +29,9 @@ const MAX_UNEXECUTED_SLICE_COUNT: usize = 2;
 /// More queued delivery weight than this is a backlog, and not live traffic.
 const BACKLOG_WEIGHT: usize = 1024;
 
-/// The replica that a submission came from, and its ticket there.
+/// The replica that a submission came from, and its id there.
 pub(super) type Origin = (u8, u64);
-pub(super) type Answer = (Origin, Result<Placement, SubmitError>);
+pub(super) type Answer = (Origin, Result<AssignedPositions, SubmitError>);
 
 struct Queue<T> {
     items: VecDeque<(T, usize)>,
@@ -183,8 +183,8 @@ impl Batcher {
         let mut answers = Vec::with_capacity(small.len() + large.len());
         for (submissions, index) in [(small, 0), (large, last)] {
             for Queued { origin, submission, .. } in submissions {
-                let placement = self.place(submission, height + index as u64, &mut blocks[index]);
-                answers.push((origin, placement));
+                let assigned = self.place(submission, height + index as u64, &mut blocks[index]);
+                answers.push((origin, assigned));
             }
         }
         self.keys.evict();
@@ -206,7 +206,7 @@ impl Batcher {
         submission: Submission,
         height: u64,
         block: &mut Block,
-    ) -> Result<Placement, SubmitError> {
+    ) -> Result<AssignedPositions, SubmitError> {
         let Submission { covered_height, requests } = submission;
         if covered_height < self.keys.floor_height() {
             return Err(SubmitError::StaleLookup);
@@ -224,7 +224,7 @@ impl Batcher {
             }
             position
         });
-        Ok(Placement { height, positions: positions.collect() })
+        Ok(AssignedPositions { height, positions: positions.collect() })
     }
 
     /// Returns the weight taken. A delivery may depend on any earlier control command.

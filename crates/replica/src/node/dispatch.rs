@@ -32,7 +32,7 @@ impl Node {
         };
         // A client is answered right after its own block, ahead of the heavy block of its round.
         if let Some(first) = entries.first()
-            && let Some(height) = self.tickets.get_first_placed_height()
+            && let Some(height) = self.submissions.get_first_assigned_height()
             && (first.index..first.index + entries.len() as u64 - 1).contains(&height)
         {
             let later = entries.split_off((height + 1 - first.index) as usize);
@@ -57,7 +57,7 @@ impl Node {
         }
         let height = self.get_answerable_height();
         let queries: Vec<_> =
-            self.tickets.take_committed(height).chain(self.reads.take_ready(height)).collect();
+            self.submissions.take_committed(height).chain(self.reads.take_ready(height)).collect();
         if !entries.is_empty() || !queries.is_empty() {
             let needs_reply = !entries.is_empty()
                 && (status.is_leader || self.dispatched_height < status.commit_index);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zledger_types::{Command, DiskAttestation, Position, ReplicaSignature, Request};
 
 use super::MembershipInput;
-use super::tickets::SubmitReply;
+use super::pending::SubmitReply;
 use crate::executor::Query;
 
 /// An input of [`Node`](super::Node).
@@ -58,9 +58,9 @@ pub struct Submission {
     pub(crate) requests: Vec<Request>,
 }
 
-/// Where the leader put a submission.
+/// The positions that the leader assigned to a submission.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Placement {
+pub struct AssignedPositions {
     /// A block that was proposed after the submission arrived. No position is above it.
     pub(super) height: u64,
     /// For each request, its position, or that of an earlier request with the same key.
@@ -90,12 +90,12 @@ pub enum NodeMessage {
         /// The sender's term.
         term: u64,
         /// Identifies the submission at the sender.
-        ticket: u64,
+        submission_id: u64,
         /// The requests.
         submission: Submission,
     },
-    /// The leader's answer to a `Forward` with the ticket.
-    Answer(u64, Result<Placement, SubmitError>),
+    /// The leader's answer to a `Forward` with the id.
+    Answer(u64, Result<AssignedPositions, SubmitError>),
     /// An attestation for the leader to record.
     Attestation(Box<DiskAttestation>),
     /// A signature, for the leader, of the pending member set with the number.

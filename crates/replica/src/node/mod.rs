@@ -10,10 +10,10 @@ mod handover;
 mod membership;
 mod message;
 mod pacer;
+mod pending;
 mod proposal;
 mod reads;
 mod seal_timer;
-mod tickets;
 
 use std::collections::VecDeque;
 use std::io;
@@ -30,9 +30,11 @@ use self::disk::DiskState;
 use self::fanout::Fanout;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
-pub use self::message::{Leadership, NodeInput, NodeMessage, Placement, Submission, SubmitError};
+pub use self::message::{
+    AssignedPositions, Leadership, NodeInput, NodeMessage, Submission, SubmitError,
+};
+use self::pending::PendingSubmissions;
 use self::reads::Reads;
-use self::tickets::Tickets;
 use crate::context::Context;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
 
@@ -53,11 +55,11 @@ impl Format for StoredMarker {
 pub struct Node {
     context: Arc<Context>,
     consensus: Consensus<LogReader>,
-    /// The term and leader that `tickets` belong to.
+    /// The term and leader that `submissions` belong to.
     epoch: (u64, Option<u8>),
     leader_state: Option<(Leadership, Batcher)>,
     fanout: Fanout<zledger_consensus::Message>,
-    tickets: Tickets,
+    submissions: PendingSubmissions,
     reads: Reads,
     /// The last block that was passed to the executor.
     dispatched_height: u64,
@@ -81,7 +83,7 @@ impl Node {
             consensus,
             epoch: (0, None),
             leader_state: None,
-            tickets: Tickets::new(seed >> 1),
+            submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
             proposed_bytes: 0,
             unexecuted: VecDeque::new(),
@@ -100,18 +102,20 @@ impl Node {
             NodeMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)
             }
-            NodeMessage::Answer(ticket, answer) => self.tickets.handle_answer(ticket, answer),
-            NodeMessage::Forward { term, ticket, submission } => {
+            NodeMessage::Answer(submission_id, answer) => {
+                self.submissions.handle_answer(submission_id, answer)
+            }
+            NodeMessage::Forward { term, submission_id, submission } => {
                 self.fanout.record_submission(from, ports.now().monotonic_us);
                 let result = match &mut self.leader_state {
                     Some((leadership, batcher)) if leadership.term == term => {
-                        batcher.push_submission((from, ticket), submission, ports.now())
+                        batcher.push_submission((from, submission_id), submission, ports.now())
                     }
-                    // The sender fails the ticket when it learns of the new term or leader.
+                    // The sender fails the submission when it learns of the new term or leader.
                     _ => Ok(()),
                 };
                 if let Err(error) = result {
-                    self.send_answer(((from, ticket), Err(error)), ports);
+                    self.send_answer(((from, submission_id), Err(error)), ports);
                 }
             }
         }
@@ -125,8 +129,8 @@ impl Node {
         }
     }
 
-    fn send_answer(&mut self, ((replica, ticket), answer): Answer, ports: &impl Ports) {
-        self.send_message(replica, NodeMessage::Answer(ticket, answer), ports);
+    fn send_answer(&mut self, ((replica, submission_id), answer): Answer, ports: &impl Ports) {
+        self.send_message(replica, NodeMessage::Answer(submission_id, answer), ports);
     }
 
     fn tick(&mut self, now: Now) {
@@ -137,7 +141,7 @@ impl Node {
         }
         if now.monotonic_us >= self.next_expiry_us {
             self.next_expiry_us = now.monotonic_us + EXPIRY_INTERVAL_US;
-            self.tickets.fail_expired(now.monotonic_us);
+            self.submissions.fail_expired(now.monotonic_us);
             self.reads.drop_expired(now.monotonic_us);
         }
     }
@@ -153,7 +157,7 @@ impl Node {
         }
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
-        self.tickets.fail_sent();
+        self.submissions.fail_sent();
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
@@ -203,13 +207,13 @@ impl Actor for Node {
             NodeInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
                 if self.epoch.1 == Some(replica) {
-                    self.tickets.fail_sent();
+                    self.submissions.fail_sent();
                 }
             }
             NodeInput::Persisted(number) => self.consensus.handle_persisted(number),
             NodeInput::Executed => {}
             NodeInput::Submit { submission, deadline_us, reply } => {
-                self.tickets.insert(submission, deadline_us, reply);
+                self.submissions.insert(submission, deadline_us, reply);
             }
             NodeInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));

@@ -14,8 +14,8 @@ const MAX_OVERLAPPED_BYTES: usize = 1024;
 impl Node {
     pub(super) fn forward_submissions(&mut self, status: Status, ports: &impl Ports) {
         let Some(leader) = status.leader else { return };
-        for (ticket, submission) in self.tickets.take_unsent() {
-            let message = NodeMessage::Forward { term: status.term, ticket, submission };
+        for (submission_id, submission) in self.submissions.take_unsent() {
+            let message = NodeMessage::Forward { term: status.term, submission_id, submission };
             self.send_message(leader, message, ports);
         }
     }

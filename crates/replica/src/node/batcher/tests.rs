@@ -24,13 +24,13 @@ fn build_round(
     submissions: [Vec<Request>; 2],
 ) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
     let mut batcher = Batcher::new(RegionId(0), LAST_HEIGHT, NOW);
-    for (requests, ticket) in submissions.into_iter().zip(0..) {
+    for (requests, submission_id) in submissions.into_iter().zip(0..) {
         let submission = Submission { covered_height: LAST_HEIGHT, requests };
-        batcher.push_submission((0, ticket), submission, NOW).unwrap();
+        batcher.push_submission((0, submission_id), submission, NOW).unwrap();
     }
     let (blocks, mut answers) = batcher.build_round(LAST_HEIGHT + 1, NOW);
     answers.sort_by_key(|(origin, _)| *origin);
-    let get_positions = |Placement { height, positions }| {
+    let get_positions = |AssignedPositions { height, positions }| {
         assert!(positions.iter().all(|position| position.height <= height));
         positions
     };
@@ -38,7 +38,7 @@ fn build_round(
 }
 
 #[test]
-fn key_in_a_large_and_a_small_submission_is_placed_once() {
+fn key_in_a_large_and_a_small_submission_gets_one_position() {
     let (blocks, answers) = build_round([create_requests(0..LARGE_COUNT), create_requests(0..1)]);
     assert_eq!(blocks[0].requests, create_requests(0..1));
     assert_eq!(blocks[1].requests, create_requests(1..LARGE_COUNT));
