@@ -151,7 +151,7 @@ impl Renderer {
     }
 
     pub fn get_region_name(&self, region: RegionId) -> api::RegionName {
-        self.genesis.regions()[region.index()].name.as_str().into()
+        self.genesis.get_region_name(region).into()
     }
 }
 

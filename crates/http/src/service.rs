@@ -60,7 +60,7 @@ impl<B: Backend> Service<B> {
             api_urls,
             renderer: Renderer { genesis: genesis.clone(), region },
             pools: Pools::new(),
-            metrics: Metrics::new(&genesis.regions()[region.index()].name, replica),
+            metrics: Metrics::new(genesis.get_region_name(region), replica),
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
             banks: Arc::new(KnownBanks::new(genesis.clone())),

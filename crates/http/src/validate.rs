@@ -110,7 +110,7 @@ impl Validator {
             return Ok(());
         }
         let [expected, actual] =
-            [region, self.region].map(|region| &self.genesis.regions()[region.index()].name);
+            [region, self.region].map(|region| self.genesis.get_region_name(region));
         let detail = format!("send this request to region {expected}; this replica is in {actual}");
         Err(Error::for_field(ProblemCode::WrongRegion, field, text, detail))
     }

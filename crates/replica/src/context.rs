@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
-use zledger_types::{CertifiedHead, Genesis, Head, Membership, RegionId, Signer};
+use zledger_types::{
+    CertifiedHead, Genesis, Head, LinkSettings, Membership, RegionId, RegionView, Signer,
+};
 
 use crate::history::History;
 use crate::keys::SigningKeys;
@@ -67,7 +69,12 @@ impl Context {
 
     /// The number of replicas that the region started with.
     pub fn replica_count(&self) -> u8 {
-        self.genesis.regions()[self.region().index()].replica_keys.len() as u8
+        self.genesis.get_replica_count(self.region())
+    }
+
+    /// Returns the thresholds that an operator has set as of `view`, or else the configured ones.
+    pub fn get_link_settings(&self, view: &RegionView) -> LinkSettings {
+        view.administration.link.unwrap_or(self.settings.link)
     }
 
     /// Returns whether a certified head confirms all that was read from the disk at the start.

@@ -137,7 +137,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
     let election_ticks = (config.settings.election_timeout_ms * 1000 / TICK_US).max(6) as u32;
     zledger_consensus::Config {
         member: config.signer.replica,
-        member_count: config.get_replica_count(),
+        member_count: config.genesis.get_replica_count(config.signer.region),
         heartbeat_ticks: election_ticks / 6,
         election_ticks,
         max_message_bytes: 512 << 10,

@@ -33,12 +33,6 @@ pub struct ReplicaConfig {
     pub incarnation: u64,
 }
 
-impl ReplicaConfig {
-    pub(crate) fn get_replica_count(&self) -> u8 {
-        self.genesis.regions()[self.signer.region.index()].replica_keys.len() as u8
-    }
-}
-
 /// The actors of one replica, and the service in front of them.
 #[allow(missing_docs, reason = "each field is described by its type")]
 pub struct Replica<P> {
@@ -63,7 +57,8 @@ impl<P: Ports> Replica<P> {
         let health = Arc::new(Health::open(&config)?);
         let (state, suspension) = recover_state(&config, &health)?;
         let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
-        let (identity, replica_count) = (health.get_identity(), config.get_replica_count());
+        let (identity, replica_count) =
+            (health.get_identity(), config.genesis.get_replica_count(config.signer.region));
         let (suspension_reason, repair) = match suspension {
             None => (None, None),
             Some(Suspension::Repair(repair)) => {

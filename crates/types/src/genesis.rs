@@ -89,6 +89,16 @@ impl Genesis {
         (0..self.regions.len() as u8).map(RegionId)
     }
 
+    /// Returns the name of `region`, which must exist.
+    pub fn get_region_name(&self, region: RegionId) -> &str {
+        &self.regions[region.index()].name
+    }
+
+    /// Returns the number of replicas with which `region`, which must exist, started.
+    pub fn get_replica_count(&self, region: RegionId) -> u8 {
+        self.regions[region.index()].replica_keys.len() as u8
+    }
+
     /// Returns the region named `name`.
     pub fn find_region(&self, name: &str) -> Option<RegionId> {
         self.region_ids().find(|region| self.regions[region.index()].name == name)

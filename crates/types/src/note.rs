@@ -15,7 +15,7 @@ const ED25519_TYPE: u8 = 1;
 pub fn sign_checkpoint_note(genesis: &Genesis, signer: &Signer, tree: TreeHead) -> String {
     let origin = format!("zledger/{}", genesis.id());
     let text = format!("{origin}\n{}\n{}\n", tree.size, BASE64_STANDARD.encode(tree.root.0));
-    let region_name = &genesis.regions()[signer.region.index()].name;
+    let region_name = genesis.get_region_name(signer.region);
     let key_name = format!("{origin}/{region_name}/{}", signer.replica);
     let key_hash = Sha256::new_with_prefix(&key_name)
         .chain_update([b'\n', ED25519_TYPE])

@@ -197,7 +197,7 @@ fn render_proof(history: &History, proof: &TransferProof, kinds: &str) -> Value 
         Some((kind, region)) => json!({"kind": kind, "region": region}),
         None => {
             let EventProof { header, index, .. } = events.next().unwrap();
-            let region = &genesis.regions()[header.region.index()].name;
+            let region = genesis.get_region_name(header.region);
             json!({"kind": kind, "region": region, "height": header.height, "index": index})
         }
     });

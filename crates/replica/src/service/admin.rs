@@ -28,8 +28,9 @@ impl<P: Ports> Service<P> {
     /// Reads the region's settings, linearizably.
     pub async fn read_settings(&self) -> Result<RegionSettings, ServiceError> {
         self.wait_until_current().await?;
-        let administration = self.get_administration();
-        let link = administration.link.unwrap_or(self.context.settings.link);
+        let view = self.context.history.get_view();
+        let (administration, link) =
+            (view.administration.clone(), self.context.get_link_settings(&view));
         Ok(RegionSettings { administration, link, time_ms: self.ports.now().unix_ms })
     }
 }

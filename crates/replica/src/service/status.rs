@@ -23,7 +23,7 @@ impl<P: Ports> Service<P> {
         let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
         let (round_trips_ms, now) = (context.round_trips_ms.lock().clone(), self.ports.now());
         let head = context.executed_head.lock().clone();
-        let link_settings = view.administration.link.unwrap_or(context.settings.link);
+        let link_settings = context.get_link_settings(&view);
         let get_age_ms = |time_ms| now.unix_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let links =
