@@ -26,6 +26,26 @@ pub(crate) enum Suspension {
     Repair(Box<LogRepair>),
 }
 
+impl Suspension {
+    /// Returns what the replica waits for, to complete "waiting for".
+    pub fn describe_wait(&self) -> String {
+        match self {
+            Self::Repair(_) => "the repair of its log".to_owned(),
+            Self::Quarantine(Quarantine { cause, .. }) => format!(
+                "an operator to empty its data directory and run \
+                 `zledger server --config FILE --format replacement`, because {cause}"
+            ),
+        }
+    }
+
+    pub fn into_repair(self) -> Option<Box<LogRepair>> {
+        match self {
+            Self::Repair(repair) => Some(repair),
+            Self::Quarantine(_) => None,
+        }
+    }
+}
+
 /// Everything that the actors start from.
 pub(crate) struct StoredState {
     pub disk: Arc<dyn Disk>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
-use zledger_types::{Genesis, Quarantine, Signer};
+use zledger_types::{Genesis, Signer};
 
 use crate::context::Context;
 use crate::history::History;
@@ -57,27 +57,20 @@ impl<P: Ports> Replica<P> {
         let health = Arc::new(Health::open(&config)?);
         let (state, suspension) = recover_state(&config, &health)?;
         let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
-        let (identity, replica_count) =
-            (health.get_identity(), config.genesis.get_replica_count(config.signer.region));
-        let (suspension_reason, repair) = match suspension {
-            None => (None, None),
-            Some(Suspension::Repair(repair)) => {
-                (Some("the repair of its log".to_owned()), Some(repair))
-            }
-            Some(Suspension::Quarantine(Quarantine { cause, .. })) => {
-                let remedy = "an operator to empty its data directory and run `zledger server --config FILE --format replacement`";
-                (Some(format!("{remedy}, because {cause}")), None)
-            }
-        };
+        let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
+        let repair = suspension.and_then(Suspension::into_repair);
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
             region: signer.region,
             replica: signer.replica,
-            holder_count: settings.mirror_holder_count.min(replica_count),
+            holder_count: settings
+                .mirror_holder_count
+                .min(genesis.get_replica_count(signer.region)),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
-        let (secret, cache_weight) = (&identity.index_secret, settings.block_cache_weight);
+        let (secret, cache_weight) =
+            (health.get_identity().index_secret, settings.block_cache_weight);
         let context = Arc::new(Context {
             incarnation,
             health: health.clone(),
@@ -85,7 +78,7 @@ impl<P: Ports> Replica<P> {
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),
-            history: History::new(log, files, index, secret, cache_weight, ledger.get_view()),
+            history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use zledger_types::{ChannelSummary, Currency, LinkStatus, ReplicaStatus};
+use zledger_types::{ChannelSummary, Currency, Head, LinkStatus, RegionView, ReplicaStatus};
 
 use super::Service;
 use crate::Ports;
@@ -21,29 +21,9 @@ impl<P: Ports> Service<P> {
     pub fn get_status(&self) -> ReplicaStatus {
         let context = &self.context;
         let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
-        let (round_trips_ms, now) = (context.round_trips_ms.lock().clone(), self.ports.now());
+        let now = self.ports.now();
         let head = context.executed_head.lock().clone();
-        let link_settings = context.get_link_settings(&view);
         let get_age_ms = |time_ms| now.unix_ms.saturating_sub(time_ms);
-        let peers = context.genesis.region_ids().zip(&view.peers);
-        let links =
-            peers.filter(|(region, _)| *region != context.region()).map(|(region, peer)| {
-                LinkStatus {
-                    region,
-                    state: peer.link,
-                    rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
-                    sent_count: peer.sent_count,
-                    resolved_count: peer.resolved_count,
-                    refunded_count: peer.refunded_count,
-                    received_count: peer.decided_count,
-                    oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
-                    buffered_amounts: (head.as_ref())
-                        .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
-                        .unwrap_or_default(),
-                    max_buffered_count: link_settings.max_buffered_count,
-                    drain_limit: view.administration.get_drain_limit(region, now.unix_ms),
-                }
-            });
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
             &context.is_snapshot_postponed,
@@ -67,9 +47,34 @@ impl<P: Ports> Service<P> {
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             storage: context.health.get_status(),
-            links: links.collect(),
+            links: self.list_links(&view, head.as_ref(), now.unix_ms),
             alarms: alarms.collect(),
         }
+    }
+
+    fn list_links(&self, view: &RegionView, head: Option<&Head>, now_ms: u64) -> Vec<LinkStatus> {
+        let context = &self.context;
+        let round_trips_ms = context.round_trips_ms.lock().clone();
+        let link_settings = context.get_link_settings(view);
+        let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
+        let peers = context.genesis.region_ids().zip(&view.peers);
+        let peers = peers.filter(|(region, _)| *region != context.region());
+        let links = peers.map(|(region, peer)| LinkStatus {
+            region,
+            state: peer.link,
+            rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
+            sent_count: peer.sent_count,
+            resolved_count: peer.resolved_count,
+            refunded_count: peer.refunded_count,
+            received_count: peer.decided_count,
+            oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
+            buffered_amounts: head
+                .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
+                .unwrap_or_default(),
+            max_buffered_count: link_settings.max_buffered_count,
+            drain_limit: view.administration.get_drain_limit(region, now_ms),
+        });
+        links.collect()
     }
 
     /// Returns what the replica waits for before it is ready.
