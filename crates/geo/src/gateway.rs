@@ -84,7 +84,7 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Takes the state after a block that has a command or a seal.
-    pub fn handle_view(&mut self, _now: Now, view: Arc<RegionView>) {
+    pub fn handle_view(&mut self, view: Arc<RegionView>) {
         self.global.handle_view(view.clone());
         if !Arc::ptr_eq(&self.view.membership, &view.membership) {
             self.members.handle_membership(&view.membership, &mut self.heads, &mut self.outputs);
@@ -99,7 +99,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Takes this region's newest certified head, with [`RegionView::foreign_heads`] as of its
     /// seal. The view at that height must have come first.
-    pub fn handle_head(&mut self, _now: Now, cut: Cut) {
+    pub fn handle_head(&mut self, cut: Cut) {
         if let Some(own_head) = &cut.0[self.region.index()] {
             self.heads.handle_own_head(own_head);
         }
@@ -117,7 +117,7 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Reports the end of the session with `region`.
-    pub fn handle_disconnected(&mut self, _now: Now, region: RegionId) {
+    pub fn handle_disconnected(&mut self, region: RegionId) {
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.close_session();
             self.router.remove_neighbor(region);

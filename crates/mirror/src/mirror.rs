@@ -135,7 +135,7 @@ impl Mirror {
     }
 
     /// Call when the region's leader or term changes.
-    pub fn handle_leader(&mut self, _now: Now, leader: Option<u8>, term: u64) {
+    pub fn handle_leader(&mut self, leader: Option<u8>, term: u64) {
         self.leader_replica = leader;
         let is_leader = leader == Some(self.config.replica) && self.has_origins();
         let current = self.leader.take().filter(|leader| leader.term() == term);
@@ -143,7 +143,7 @@ impl Mirror {
     }
 
     /// Call at every seal, on every replica.
-    pub fn handle_changes(&mut self, _now: Now, changes: Arc<AccountChanges>) {
+    pub fn handle_changes(&mut self, changes: Arc<AccountChanges>) {
         if !self.has_origins() {
             return;
         }
@@ -159,7 +159,7 @@ impl Mirror {
     }
 
     /// Call once for each [`MirrorOutput::RequestScan`].
-    pub fn handle_scan(&mut self, _now: Now, scan: AccountScan) {
+    pub fn handle_scan(&mut self, scan: AccountScan) {
         if let Some(leader) = &mut self.leader {
             leader.handle_scan(scan);
         }

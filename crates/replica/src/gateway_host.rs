@@ -128,7 +128,7 @@ impl GatewayHost {
         let membership = view.membership.clone();
         self.has_pending_members = membership.pending.is_some();
         match (&mut self.gateway, self.leadership) {
-            (Some(gateway), _) => gateway.handle_view(ports.now(), view),
+            (Some(gateway), _) => gateway.handle_view(view),
             (None, Some(leadership)) if view.height >= leadership.start_height => {
                 let config = GatewayConfig {
                     genesis: self.context.genesis.clone(),
@@ -208,7 +208,7 @@ impl GatewayHost {
         }
         if !self.has_pending_members {
             context.certified_head.lock().clone_from(&cut.0[context.region().index()]);
-            gateway.handle_head(ports.now(), cut);
+            gateway.handle_head(cut);
         }
     }
 
@@ -216,7 +216,7 @@ impl GatewayHost {
         let Some(gateway) = &mut self.gateway else { return };
         match input {
             WanInput::Connected => gateway.handle_connected(now, region),
-            WanInput::Disconnected => gateway.handle_disconnected(now, region),
+            WanInput::Disconnected => gateway.handle_disconnected(region),
             WanInput::Message(payload) => gateway.handle_message(now, region, payload),
             WanInput::ProbeReply(round_trip) => gateway.handle_probe_reply(now, region, round_trip),
         }

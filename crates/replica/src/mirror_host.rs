@@ -55,13 +55,13 @@ impl Actor for MirrorHost {
         match input {
             MirrorInput::Leader { leader, term, leadership } => {
                 self.leadership = leadership;
-                mirror.handle_leader(now, leader, term);
+                mirror.handle_leader(leader, term);
             }
             MirrorInput::Seal(changes, view) => {
-                mirror.handle_changes(now, changes);
+                mirror.handle_changes(changes);
                 mirror.handle_view(now, view);
             }
-            MirrorInput::Scan(scan) => mirror.handle_scan(now, scan),
+            MirrorInput::Scan(scan) => mirror.handle_scan(scan),
             MirrorInput::ReplicaMessage(from, payload) => {
                 mirror.handle_replica_message(now, from, payload)
             }

@@ -40,13 +40,12 @@ fn check_alarm(cluster: &mut Cluster, observer: usize, expected_kind: AlarmKind)
 
 /// Makes the leader of the faulty region send an altered copy of its last head.
 fn send_altered_head(cluster: &mut Cluster, alter_head: impl FnOnce(&mut Head)) {
-    let now = cluster.get_now();
     let region = &mut cluster.regions[FAULTY];
     let mut head = region.cut.get_head(RegionId(FAULTY as u8)).unwrap().clone();
     alter_head(&mut head);
     let mut cut = region.cut.clone();
     cut.0[FAULTY] = Some(region.certify_head(head));
-    region.gateway.handle_head(now, cut);
+    region.gateway.handle_head(cut);
 }
 
 /// Runs until the faulty region has a block after its last seal, which `send_altered_head` claims.

@@ -162,11 +162,11 @@ impl Cluster {
         let replica = &mut self.regions[region].replicas[index];
         let disk = Arc::new(Metered(replica.disk.clone(), replica.counters.clone()));
         replica.process = Some(Mirror::open(replica.config.clone(), disk).unwrap());
-        let (now, state) = (self.get_now(), &mut self.regions[region]);
+        let state = &mut self.regions[region];
         let (leader, term) = (state.leader, state.term);
         match leader == index {
             true => self.elect_leader(region, index),
-            false => state.get_mirror(index).unwrap().handle_leader(now, Some(leader as u8), term),
+            false => state.get_mirror(index).unwrap().handle_leader(Some(leader as u8), term),
         }
     }
 
@@ -185,11 +185,11 @@ impl Cluster {
     }
 
     pub fn elect_leader(&mut self, region: usize, leader: usize) {
-        let (now, state) = (self.get_now(), &mut self.regions[region]);
+        let state = &mut self.regions[region];
         let term = state.term + 1;
         (state.leader, state.term) = (leader, term);
         state.scan_requests.clear();
-        state.iter_mirrors().for_each(|mirror| mirror.handle_leader(now, Some(leader as u8), term));
+        state.iter_mirrors().for_each(|mirror| mirror.handle_leader(Some(leader as u8), term));
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {
@@ -290,12 +290,12 @@ impl Cluster {
     pub fn seal(&mut self, region: usize, change_count: usize) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
         let changes = Arc::new(state.model.seal(change_count, &mut self.random));
-        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(now, changes.clone()));
+        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(changes.clone()));
         state.publish_view(now);
         for since_height in std::mem::take(&mut state.scan_requests) {
             let scan = state.model.create_scan(since_height);
             if let Some(leader) = state.get_mirror(state.leader) {
-                leader.handle_scan(now, scan);
+                leader.handle_scan(scan);
             }
         }
         if !state.is_cut_off {

@@ -129,7 +129,7 @@ impl Region {
         for gateway in deposed.chain([&mut self.gateway]) {
             match event {
                 NetworkEvent::Connected => gateway.handle_connected(now, peer),
-                NetworkEvent::Disconnected => gateway.handle_disconnected(now, peer),
+                NetworkEvent::Disconnected => gateway.handle_disconnected(peer),
                 NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
                 NetworkEvent::Message(bytes) => gateway.handle_message(now, peer, bytes.clone()),
             }
@@ -153,7 +153,7 @@ impl Region {
         }
         let execution =
             self.execute_block(Block { time_ms: now.unix_ms, is_sealed, requests, commands });
-        self.gateway.handle_view(now, self.view.clone());
+        self.gateway.handle_view(self.view.clone());
         if let Some(seal) = &execution.seal {
             (self.sealed_at_ms, self.has_open_parcels) = (now.monotonic_ms(), false);
             self.cut = self.view.foreign_heads.clone();
@@ -164,7 +164,7 @@ impl Region {
             head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
             (self.head_edit)(&mut head);
             self.cut.raise_head(&self.certify_head(head));
-            self.gateway.handle_head(now, self.cut.clone());
+            self.gateway.handle_head(self.cut.clone());
         }
         Some(execution)
     }
