@@ -26,7 +26,7 @@ const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Where the other replicas of this region are.
 #[derive(Debug)]
-pub(crate) struct PeerBook {
+pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
     /// From the configuration file, by index.
     configured: Vec<SocketAddr>,
@@ -34,7 +34,7 @@ pub(crate) struct PeerBook {
     announced: BTreeMap<u8, Option<SocketAddr>>,
 }
 
-impl PeerBook {
+impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
         let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
         Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
@@ -52,7 +52,7 @@ impl PeerBook {
         self.is_retired(replica) || (is_leaving && !lacks_replica(self.membership.get_current()))
     }
 
-    /// Returns whether the book changed.
+    /// Returns whether the directory changed.
     pub fn record_announcement(&mut self, replica: u8, address: Option<SocketAddr>) -> bool {
         self.announced.insert(replica, address) != Some(address)
     }
@@ -105,7 +105,7 @@ pub(crate) struct MemberFollower {
     pub config: ServerConfig,
     pub genesis: Arc<Genesis>,
     pub service: Service<ServerPorts>,
-    pub peers: watch::Sender<PeerBook>,
+    pub peers: watch::Sender<PeerDirectory>,
     pub wan: Wan,
 }
 
@@ -137,7 +137,7 @@ impl MemberFollower {
     }
 
     fn apply_membership(&self, membership: &Arc<Membership>) {
-        self.peers.send_modify(|book| book.membership = membership.clone());
+        self.peers.send_modify(|directory| directory.membership = membership.clone());
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
                 let directory = build_directory(

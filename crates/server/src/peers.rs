@@ -21,7 +21,7 @@ use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, RegionId};
 
-use crate::members::PeerBook;
+use crate::members::PeerDirectory;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
 
@@ -75,7 +75,7 @@ impl PeerQueue {
 
 struct Dialer {
     replica: u8,
-    book: watch::Receiver<PeerBook>,
+    directory: watch::Receiver<PeerDirectory>,
     own_replica: u8,
     announcement: Arc<str>,
     server_name: ServerName<'static>,
@@ -88,7 +88,7 @@ struct Acceptor {
     tls: TlsAcceptor,
     genesis: Arc<Genesis>,
     region: RegionId,
-    book: watch::Sender<PeerBook>,
+    directory: watch::Sender<PeerDirectory>,
     /// By replica index.
     budgets: Arc<[Budget]>,
 }
@@ -105,7 +105,7 @@ impl PeerNetwork {
         config: &ServerConfig,
         genesis: Arc<Genesis>,
         region: RegionId,
-        book: watch::Sender<PeerBook>,
+        directory: watch::Sender<PeerDirectory>,
     ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
@@ -122,7 +122,7 @@ impl PeerNetwork {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
                 dialers.push(Dialer {
                     replica,
-                    book: book.subscribe(),
+                    directory: directory.subscribe(),
                     own_replica: config.replica,
                     announcement: announcement.clone(),
                     server_name,
@@ -136,7 +136,7 @@ impl PeerNetwork {
             tls: TlsAcceptor::from(Arc::new(server_tls)),
             genesis,
             region,
-            book,
+            directory,
             budgets,
         };
         Ok((Self { dialers, acceptor }, queues))
@@ -158,7 +158,7 @@ impl Dialer {
         loop {
             let address = self.wait_for_address().await;
             if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
-                let retirement = wait_until_retired(self.book.clone(), self.replica);
+                let retirement = wait_until_retired(self.directory.clone(), self.replica);
                 let Err(error) = tokio::select! {
                     biased;
                     result = self.send_frames(stream) => result,
@@ -168,7 +168,7 @@ impl Dialer {
                 ports.send(NodeInput::Disconnected(self.replica));
             }
             while self.frames.try_recv().is_ok() {}
-            let is_refused = self.book.borrow().is_removed(self.own_replica);
+            let is_refused = self.directory.borrow().is_removed(self.own_replica);
             sleep(if is_refused { HANDSHAKE_TIMEOUT } else { RECONNECT_DELAY }).await;
         }
     }
@@ -176,11 +176,11 @@ impl Dialer {
     /// Drops the messages for the replica while it has no address.
     async fn wait_for_address(&mut self) -> SocketAddr {
         loop {
-            if let Some(address) = self.book.borrow_and_update().get_address(self.replica) {
+            if let Some(address) = self.directory.borrow_and_update().get_address(self.replica) {
                 return address;
             }
             tokio::select! {
-                Ok(()) = self.book.changed() => {}
+                Ok(()) = self.directory.changed() => {}
                 Some(_) = self.frames.recv() => {}
                 else => std::future::pending().await,
             }
@@ -257,7 +257,8 @@ impl Acceptor {
         let receive_frames = async {
             read_frame(&mut stream, &mut frame).await?;
             let address = str::from_utf8(&frame).ok().and_then(|text| text.parse().ok());
-            self.book.send_if_modified(|book| book.record_announcement(replica, address));
+            self.directory
+                .send_if_modified(|directory| directory.record_announcement(replica, address));
             loop {
                 read_frame(&mut stream, &mut frame).await?;
                 match PeerMessage::decode(&frame)?.into_input(replica) {
@@ -272,7 +273,7 @@ impl Acceptor {
         };
         let result = tokio::select! {
             biased;
-            result = wait_until_retired(self.book.subscribe(), replica) => result,
+            result = wait_until_retired(self.directory.subscribe(), replica) => result,
             result = receive_frames => result,
         };
         ports.send(NodeInput::Disconnected(replica));
@@ -281,10 +282,10 @@ impl Acceptor {
 }
 
 async fn wait_until_retired(
-    mut book: watch::Receiver<PeerBook>,
+    mut directory: watch::Receiver<PeerDirectory>,
     replica: u8,
 ) -> io::Result<Infallible> {
-    _ = book.wait_for(|book| book.is_retired(replica)).await;
+    _ = directory.wait_for(|directory| directory.is_retired(replica)).await;
     Err(io::Error::other(format!("replica {replica} was removed from the region")))
 }
 

@@ -20,7 +20,7 @@ use zledger_wan::Wan;
 
 use crate::directory::{open_disk, restrict_directory};
 use crate::marker::MarkerFile;
-use crate::members::{KeyFile, MemberFollower, PeerBook};
+use crate::members::{KeyFile, MemberFollower, PeerDirectory};
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts, create_queues};
 use crate::shutdown::{ApiServer, shut_down};
@@ -80,7 +80,7 @@ struct Process<'a> {
 struct Transports {
     ports: ServerPorts,
     receivers: Receivers,
-    peers: watch::Sender<PeerBook>,
+    peers: watch::Sender<PeerDirectory>,
     peer_network: PeerNetwork,
     wan: Wan,
 }
@@ -91,7 +91,7 @@ impl Process<'_> {
         let Self { config, genesis, signer, .. } = self;
         let (senders, receivers) = create_queues();
         let peers =
-            watch::Sender::new(PeerBook::new(config, Membership::new(genesis, signer.region)));
+            watch::Sender::new(PeerDirectory::new(config, Membership::new(genesis, signer.region)));
         let (peer_network, peer_queues) =
             PeerNetwork::new(config, genesis.clone(), signer.region, peers.clone())?;
         let wan = wan::start(config, genesis, signer, senders.gateway.clone())?;
