@@ -183,7 +183,8 @@ impl Batcher {
         let mut answers = Vec::with_capacity(small.len() + large.len());
         for (submissions, index) in [(small, 0), (large, last)] {
             for Queued { origin, submission, .. } in submissions {
-                let assigned = self.place(submission, height + index as u64, &mut blocks[index]);
+                let assigned =
+                    self.assign_positions(submission, height + index as u64, &mut blocks[index]);
                 answers.push((origin, assigned));
             }
         }
@@ -197,11 +198,11 @@ impl Batcher {
     fn record_round(&mut self, blocks: &[Block], delivery_weight: usize, now: Now) -> bool {
         let requests = blocks.iter().flat_map(|block| &block.requests);
         let weight = requests.map(Request::get_weight).sum::<usize>() + delivery_weight;
-        let content = blocks.iter().map(|block| self.classify(block)).max();
+        let content = blocks.iter().map(|block| self.classify_block(block)).max();
         self.seal_timer.record_block(now.monotonic_us, content.unwrap_or(Unsealed::Nothing), weight)
     }
 
-    fn place(
+    fn assign_positions(
         &mut self,
         submission: Submission,
         height: u64,
@@ -243,7 +244,7 @@ impl Batcher {
         self.unexecuted.iter().filter(|block| block.has_slice).count() < MAX_UNEXECUTED_SLICE_COUNT
     }
 
-    fn classify(&self, block: &Block) -> Unsealed {
+    fn classify_block(&self, block: &Block) -> Unsealed {
         let requests = block.requests.iter().map(|request| match request {
             Request::Transfer(transfer) if transfer.credit_account.region() != self.region => {
                 Unsealed::Parcels

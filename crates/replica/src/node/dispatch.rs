@@ -36,9 +36,9 @@ impl Node {
             && (first.index..first.index + entries.len() as u64 - 1).contains(&height)
         {
             let later = entries.split_off((height + 1 - first.index) as usize);
-            self.dispatch(std::mem::replace(&mut entries, later), status, ports);
+            self.dispatch_entries(std::mem::replace(&mut entries, later), status, ports);
         }
-        self.dispatch(entries, status, ports);
+        self.dispatch_entries(entries, status, ports);
         Ok(())
     }
 
@@ -47,7 +47,7 @@ impl Node {
         if self.context.is_execution_confirmed() { self.dispatched_height } else { 0 }
     }
 
-    fn dispatch(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
+    fn dispatch_entries(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
         if let Some(last) = entries.last() {
             self.dispatched_height = last.index;
             let byte_count =
