@@ -20,8 +20,8 @@ use zledger_iso20022::{
     StatusQuery, StatusReport, TransactionReport, XmlError, parse_message,
 };
 use zledger_types::{
-    BankId, ClientIdentity, CredentialId, MAX_BATCH_SIZE, Principal, ReceiptMode, Request,
-    RequestResult, ServiceError, Status, Transfer, TransferId, TransferRecord,
+    BankId, ClientIdentity, CredentialId, Principal, ReceiptMode, Request, RequestResult,
+    ServiceError, Status, Transfer, TransferId, TransferRecord,
 };
 
 use super::{Shared, Writer};
@@ -200,10 +200,10 @@ async fn read_transfers(
     bank: BankId,
     ids: Vec<TransferId>,
 ) -> std::result::Result<HashMap<TransferId, TransferRecord>, ServiceError> {
-    let mut records = HashMap::new();
-    for chunk in ids.chunks(MAX_BATCH_SIZE) {
-        let found = backend.read_transfers(bank, chunk.to_vec()).await?.into_iter().flatten();
-        records.extend(found.map(|record| (record.transfer.id, record)));
+    if ids.is_empty() {
+        return Ok(HashMap::new());
     }
-    Ok(records)
+    // One call reads each old block once, however many ids there are.
+    let records = backend.read_transfers(bank, ids).await?.into_iter().flatten();
+    Ok(records.map(|record| (record.transfer.id, record)).collect())
 }
