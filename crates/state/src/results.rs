@@ -38,20 +38,36 @@ impl BlockResults {
             visit(Event::Request { request: Cow::Borrowed(request), outcome });
         }
         for pair in block.commands.iter().zip(&self.commands) {
-            match pair {
-                (Command::DeliverHolds(_, parcel), CommandResult::Decided(refusals)) => {
-                    visit_decisions(parcel, refusals, &mut visit);
-                }
-                (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
-                    visit_resolutions(*peer, parcel, refunded, &mut visit);
-                }
-                (Command::Control(control), CommandResult::Applied) => {
-                    visit(Event::Control(Cow::Borrowed(control)));
-                }
-                // The command was ignored, or the stored block was rewritten and has another root.
-                _ => {}
-            }
+            visit_command_events(pair, &mut visit);
         }
+    }
+
+    /// Returns the event of `block` at `index`. It skips a parcel of holds in constant time.
+    pub fn get_event<'a>(&'a self, block: &'a Block, index: usize) -> Option<Event<'a>> {
+        let Some(mut offset) = index.checked_sub(block.requests.len()) else {
+            let request = Cow::Borrowed(&block.requests[index]);
+            return Some(Event::Request { request, outcome: *self.outcomes.get(index)? });
+        };
+        for pair in block.commands.iter().zip(&self.commands) {
+            if let (Command::DeliverHolds(_, parcel), CommandResult::Decided(_)) = pair
+                && offset >= parcel.transfers.len()
+            {
+                offset -= parcel.transfers.len();
+                continue;
+            }
+            let (mut event_count, mut found) = (0, None);
+            visit_command_events(pair, &mut |event| {
+                if event_count == offset {
+                    found = Some(event);
+                }
+                event_count += 1;
+            });
+            if found.is_some() {
+                return found;
+            }
+            offset -= event_count;
+        }
+        None
     }
 
     /// Hashes the events of `block`.
@@ -65,6 +81,25 @@ impl BlockResults {
             leaves.push(hash_leaf(&buffer));
         });
         MemoryTree::from_leaves(leaves)
+    }
+}
+
+fn visit_command_events<'a>(
+    pair: (&'a Command, &'a CommandResult),
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    match pair {
+        (Command::DeliverHolds(_, parcel), CommandResult::Decided(refusals)) => {
+            visit_decisions(parcel, refusals, visit);
+        }
+        (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
+            visit_resolutions(*peer, parcel, refunded, visit);
+        }
+        (Command::Control(control), CommandResult::Applied) => {
+            visit(Event::Control(Cow::Borrowed(control)));
+        }
+        // The command was ignored, or the stored block was rewritten and has another root.
+        _ => {}
     }
 }
 

@@ -1,6 +1,5 @@
 //! An executed block, and the evidence that can be made from it.
 
-use std::borrow::Cow;
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
@@ -107,18 +106,14 @@ impl ExecutedBlock {
         });
     }
 
-    pub fn get_event(&self, index: u32) -> Event<'_> {
-        if let Some(request) = self.block.requests.get(index as usize) {
-            let outcome = self.record.results.outcomes[index as usize];
-            return Event::Request { request: Cow::Borrowed(request), outcome };
-        }
-        let mut found = None;
-        self.visit_events(|current, event| {
-            if current == index {
-                found = Some(event);
-            }
-        });
-        found.unwrap_or_else(|| panic!("block {} has no event {index}", self.height()))
+    pub fn get_event(&self, index: u32) -> io::Result<Event<'_>> {
+        let event = self.record.results.get_event(&self.block, index as usize);
+        event.ok_or_else(|| self.report_mismatch())
+    }
+
+    /// Returns whether every event is known to match the header.
+    pub fn has_tree(&self) -> bool {
+        matches!(self.tree.get(), Some(Some(_)))
     }
 
     /// Returns the tree of the events, if it has the root in the header.
@@ -142,20 +137,37 @@ impl ExecutedBlock {
         report_rewritten_block(self.height(), "its events do not match its header")
     }
 
-    pub fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {
+    fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {
         let range = indexes.start.into()..indexes.end.into();
         let Ok(proof) = prove_range(self.get_tree()?, range, self.record.header.events.size);
         Ok(proof)
     }
 
-    pub fn create_receipt(&self, indexes: Range<u32>, signer: &Signer) -> io::Result<Receipt> {
+    /// Creates a receipt for each of `ranges`. A few single events do not need the whole tree.
+    pub fn create_receipts(
+        &self,
+        ranges: &[Range<u32>],
+        signer: &Signer,
+    ) -> io::Result<Vec<Receipt>> {
         let header = self.record.header;
-        Ok(Receipt {
-            header,
-            proof: self.prove_events(indexes.clone())?,
-            signature: *self.signature.get_or_init(|| signer.sign(header.compute_hash())),
-            first_index: indexes.start,
-            events: indexes.map(|index| self.get_event(index).into_owned()).collect(),
-        })
+        let is_sparse =
+            ranges.len() as u64 * event_path::MAX_HASHED_EVENT_COUNT < header.events.size;
+        let create_receipt = |indexes: Range<u32>| {
+            let proof = if is_sparse && indexes.len() == 1 {
+                self.prove_event(indexes.start)?
+            } else {
+                self.prove_events(indexes.clone())?
+            };
+            let first_index = indexes.start;
+            let events = indexes.map(|index| self.get_event(index).map(Event::into_owned));
+            Ok(Receipt {
+                header,
+                proof,
+                signature: *self.signature.get_or_init(|| signer.sign(header.compute_hash())),
+                first_index,
+                events: events.collect::<io::Result<_>>()?,
+            })
+        };
+        ranges.iter().cloned().map(create_receipt).collect()
     }
 }

@@ -12,6 +12,8 @@ use super::ExecutedBlock;
 
 const SUBTREE_LEVEL: u8 = 7;
 const SUBTREE_SIZE: u64 = 1 << SUBTREE_LEVEL;
+/// The number of events that one path hashes at most.
+pub(super) const MAX_HASHED_EVENT_COUNT: u64 = 2 * SUBTREE_SIZE;
 
 /// Returns the roots of the complete subtrees of `tree`, which has `size` leaves.
 pub(super) fn list_subtree_roots(tree: &MemoryTree, size: u64) -> Vec<Hash> {

@@ -28,7 +28,7 @@ pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block}
 pub(crate) use self::files::{
     DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
 };
-pub(crate) use self::reader::{HistoryReader, Side};
+pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 use self::resolutions::Resolution;
 
 const EVENT_INDEX_BITS: u32 = 17;

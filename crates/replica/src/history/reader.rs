@@ -36,6 +36,32 @@ impl Side {
     }
 }
 
+/// An old block that one request has read from disk.
+#[derive(Clone)]
+pub(crate) struct LoadedBlock {
+    block: Arc<ExecutedBlock>,
+    /// The index of an event that matches the header.
+    verified_index: u32,
+}
+
+impl LoadedBlock {
+    /// Loads the block of `position`, and verifies that event. A block that is already among
+    /// `loaded_blocks` is verified as a whole instead, so no block is loaded a third time.
+    pub fn load(history: &History, position: Position, loaded_blocks: &[Self]) -> io::Result<Self> {
+        if let Some(loaded) = loaded_blocks.iter().find(|it| it.block.height() == position.height) {
+            loaded.block.get_tree()?;
+            return Ok(loaded.clone());
+        }
+        let block = history.read_block(position.height)?;
+        block.prove_event(position.index)?;
+        Ok(Self { block, verified_index: position.index })
+    }
+
+    fn is_verified_at(&self, Position { height, index }: Position) -> bool {
+        self.block.height() == height && (index == self.verified_index || self.block.has_tree())
+    }
+}
+
 /// A short-lived view of the history up to one height.
 pub(crate) struct HistoryReader<'a> {
     history: &'a History,
@@ -44,8 +70,8 @@ pub(crate) struct HistoryReader<'a> {
     recent_blocks: Vec<Arc<ExecutedBlock>>,
     resolution_hints: [u64; MAX_REGION_COUNT],
     /// If present, the only blocks that may be read besides the cached ones.
-    loaded_blocks: Option<&'a [Arc<ExecutedBlock>]>,
-    missing_height: Option<u64>,
+    loaded_blocks: Option<&'a [LoadedBlock]>,
+    missing_position: Option<Position>,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -58,18 +84,18 @@ impl<'a> HistoryReader<'a> {
             recent_blocks: Vec::new(),
             resolution_hints: Default::default(),
             loaded_blocks: None,
-            missing_height: None,
+            missing_position: None,
         }
     }
 
     /// Returns a reader that fails instead of loading a block from disk, which takes milliseconds.
-    pub fn without_loading(history: &'a History, loaded_blocks: &'a [Arc<ExecutedBlock>]) -> Self {
+    pub fn without_loading(history: &'a History, loaded_blocks: &'a [LoadedBlock]) -> Self {
         Self { loaded_blocks: Some(loaded_blocks), ..Self::new(history) }
     }
 
-    /// The block at which a reader [`Self::without_loading`] failed.
-    pub fn missing_height(&self) -> Option<u64> {
-        self.missing_height
+    /// The event at which a reader [`Self::without_loading`] failed.
+    pub fn missing_position(&self) -> Option<Position> {
+        self.missing_position
     }
 
     /// Lookups find every event up to this height, and none above it.
@@ -87,22 +113,26 @@ impl<'a> HistoryReader<'a> {
         height <= self.view.height
     }
 
-    pub fn read_block(&mut self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
+    /// Returns the block for reading the event at `position`.
+    pub fn read_block(&mut self, position: Position) -> io::Result<Arc<ExecutedBlock>> {
+        let height = position.height;
         if let Some(block) = self.recent_blocks.iter().rfind(|block| block.height() == height) {
             return Ok(block.clone());
-        }
-        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
-            self.recent_blocks.remove(0);
         }
         let block = match self.loaded_blocks {
             None => self.history.read_block(height)?,
             Some(blocks) => {
-                let loaded = || blocks.iter().find(|block| block.height() == height).cloned();
-                let block = self.history.get_cached_block(height).or_else(loaded);
-                self.missing_height = block.is_none().then_some(height);
-                block.ok_or(io::ErrorKind::WouldBlock)?
+                let Some(block) = self.history.get_cached_block(height) else {
+                    let loaded = blocks.iter().find(|it| it.is_verified_at(position));
+                    self.missing_position = loaded.is_none().then_some(position);
+                    return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.block.clone());
+                };
+                block
             }
         };
+        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
+            self.recent_blocks.remove(0);
+        }
         self.recent_blocks.push(block.clone());
         Ok(block)
     }
@@ -124,8 +154,8 @@ impl<'a> HistoryReader<'a> {
         candidates.retain(|(position, _)| position.height <= self.height);
         candidates.sort_unstable();
         for (position, key_index) in candidates {
-            let block = self.read_block(position.height)?;
-            let event = block.get_event(position.index);
+            let block = self.read_block(position)?;
+            let event = block.get_event(position.index)?;
             if Side::get_key(&event) == Some((side, keys[key_index])) {
                 on_match(key_index, position, event);
             }
@@ -142,7 +172,7 @@ impl<'a> HistoryReader<'a> {
                     None => Status::Held,
                     Some(Resolution { is_refund: false, .. }) => Status::Settled,
                     Some(Resolution { position, .. }) => {
-                        match self.read_block(position.height)?.get_event(position.index) {
+                        match self.read_block(position)?.get_event(position.index)? {
                             Event::Refund { reason, .. } => Status::Refunded(reason),
                             other => unreachable!("{other:?} is indexed as a refund"),
                         }
@@ -189,9 +219,9 @@ impl<'a> HistoryReader<'a> {
     }
 
     fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
-        let (block, index) = (self.read_block(position.height)?, position.index);
+        let (block, index) = (self.read_block(position)?, position.index);
         Ok(EventProof {
-            event: block.get_event(index).into_owned(),
+            event: block.get_event(index)?.into_owned(),
             index,
             event_path: block.prove_event(index)?,
             header: block.record.header,

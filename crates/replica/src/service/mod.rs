@@ -24,7 +24,7 @@ use zledger_types::{BankId, ServiceError};
 
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
-use crate::history::{ExecutedBlock, History, HistoryReader};
+use crate::history::{History, HistoryReader, LoadedBlock};
 use crate::{CallInput, NodeInput, Ports};
 
 /// Work on up to this many items is too short to be worth leaving the caller's thread.
@@ -81,38 +81,27 @@ impl<P: Ports> Service<P> {
 
     /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
     /// stays on the caller's thread, and restarts after each old block that another thread loads.
+    /// `loaded_blocks` keeps those blocks for the request's next step.
     async fn read_blocks<T>(
         &self,
         bank: BankId,
         item_count: usize,
+        loaded_blocks: &mut Vec<LoadedBlock>,
         work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
         if item_count > MAX_INLINE_ITEM_COUNT {
             return self.read_history(item_count, work);
         }
-        let mut loaded_blocks = Vec::new();
         loop {
-            let mut reader = HistoryReader::without_loading(&self.context.history, &loaded_blocks);
-            let height = match (work(&mut reader), reader.missing_height()) {
-                (Err(_), Some(height)) => height,
+            let mut reader = HistoryReader::without_loading(&self.context.history, loaded_blocks);
+            let position = match (work(&mut reader), reader.missing_position()) {
+                (Err(_), Some(position)) => position,
                 (result, _) => return result.map_err(|error| self.report_storage_error(error)),
             };
-            loaded_blocks.push(self.load_block(bank, height).await?);
+            let earlier = loaded_blocks.clone();
+            let load = move |history: &History| LoadedBlock::load(history, position, &earlier);
+            loaded_blocks.push(self.run_history_job(bank, load).await?);
         }
-    }
-
-    /// Loads a block with its event tree, in `bank`'s turn.
-    async fn load_block(
-        &self,
-        bank: BankId,
-        height: u64,
-    ) -> Result<Arc<ExecutedBlock>, ServiceError> {
-        self.run_history_job(bank, move |history| {
-            let block = history.read_block(height)?;
-            block.get_tree()?;
-            Ok(block)
-        })
-        .await
     }
 
     /// Runs `work`, which may load a few old blocks, on the thread for that and in `bank`'s turn.

@@ -1,6 +1,6 @@
 //! Reads of accounts and transfers.
 
-use std::io;
+use std::{io, slice};
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
@@ -88,18 +88,23 @@ impl<P: Ports> Service<P> {
     ) -> Result<Vec<Option<TransferRecord>>, ServiceError> {
         self.wait_until_current().await?;
         let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
-        self.read_blocks(bank, keys.len(), |reader| find_transfers(&keys, reader)).await
+        self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
+            .await
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     pub async fn create_receipt(
         &self,
         bank: BankId,
-        Position { height, index }: Position,
+        position: Position,
     ) -> Result<Receipt, ServiceError> {
-        let signer = self.get_signer(height)?;
-        self.read_blocks(bank, 1, |reader| {
-            reader.read_block(height)?.create_receipt(index..index + 1, &signer)
+        let signer = self.get_signer(position.height)?;
+        let range = position.index..position.index + 1;
+        self.read_blocks(bank, 1, &mut Vec::new(), |reader| {
+            Ok(reader
+                .read_block(position)?
+                .create_receipts(slice::from_ref(&range), &signer)?
+                .remove(0))
         })
         .await
     }

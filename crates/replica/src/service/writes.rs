@@ -4,6 +4,7 @@
 //! to its `covered_height`, and the leader refuses the submission if there is one above that.
 
 use std::io;
+use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
@@ -12,7 +13,7 @@ use zledger_types::{
 };
 
 use super::Service;
-use crate::history::{HistoryReader, Side};
+use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
 use crate::node::{Submission, SubmitError};
 use crate::{NodeInput, Ports};
 
@@ -25,16 +26,18 @@ impl<P: Ports> Service<P> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
-        let mut may_be_recorded = false;
+        let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.check_membership(&requests).await?;
-            let positions = self.record(credential, bank, &requests, &mut may_be_recorded).await?;
+            let positions = self
+                .record(credential, bank, &requests, &mut loaded_blocks, &mut may_be_recorded)
+                .await?;
             let signer =
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
             self.start_leadership_transfer(&requests);
-            self.read_blocks(bank, requests.len(), |reader| {
-                self.acknowledge(&requests, &positions, mode, &signer, reader)
+            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
+                acknowledge_requests(&requests, &positions, mode, &signer, reader)
             })
             .await
         }
@@ -58,11 +61,12 @@ impl<P: Ports> Service<P> {
         credential: CredentialId,
         bank: BankId,
         requests: &[Request],
+        loaded_blocks: &mut Vec<LoadedBlock>,
         may_be_recorded: &mut bool,
     ) -> Result<Vec<Position>, ServiceError> {
         let deadline_us = self.get_deadline_us();
         loop {
-            let lookup = self.read_blocks(bank, requests.len(), |reader| {
+            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
                 (!reader.is_revoked(credential)).then(|| look_up(requests, reader)).transpose()
             });
             let Some((known, submission)) = lookup.await? else {
@@ -151,54 +155,58 @@ impl<P: Ports> Service<P> {
         }
         Ok(())
     }
+}
 
-    fn acknowledge(
-        &self,
-        requests: &[Request],
-        positions: &[Position],
-        mode: ReceiptMode,
-        signer: &Signer,
-        reader: &mut HistoryReader<'_>,
-    ) -> io::Result<Acknowledgement> {
-        let report_misplacement = || io::Error::other("a placement does not match its requests");
-        if positions.len() != requests.len() {
-            return Err(report_misplacement());
-        }
-        let mut results = Vec::with_capacity(requests.len());
-        // The first position and the event count of each receipt.
-        let mut runs: Vec<(Position, u32)> = Vec::new();
-        for (request, &position) in requests.iter().zip(positions) {
-            let block = reader.read_block(position.height)?;
-            let recorded = block.block.requests.get(position.index as usize);
-            let recorded = recorded.ok_or_else(report_misplacement)?;
-            if !request.is_resend_of(recorded) {
-                if request.get_key().is_none_or(|key| recorded.get_key() != Some(key)) {
-                    return Err(report_misplacement());
-                }
-                results.push(RequestResult::Conflict);
+/// Visits `positions` in the order of the chain, so that each old block is loaded once.
+fn acknowledge_requests(
+    requests: &[Request],
+    positions: &[Position],
+    mode: ReceiptMode,
+    signer: &Signer,
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<Acknowledgement> {
+    if positions.len() != requests.len() {
+        return Err(report_misplacement());
+    }
+    let mut sorted: Vec<_> = positions.iter().copied().zip(0..).collect();
+    sorted.sort_unstable();
+    let (mut results, mut receipts) = (vec![RequestResult::Conflict; requests.len()], Vec::new());
+    for group in sorted.chunk_by(|(left, _), (right, _)| left.height == right.height) {
+        // The event indexes of each of this block's receipts.
+        let mut ranges: Vec<Range<u32>> = Vec::new();
+        for &(position, request_index) in group {
+            let block = reader.read_block(position)?;
+            if is_conflict(&requests[request_index], &block, position.index)? {
                 continue;
             }
-            match runs.last_mut() {
-                Some((first, count))
-                    if mode == ReceiptMode::Shared
-                        && position == (Position { index: first.index + *count, ..*first }) =>
-                {
-                    *count += 1;
+            let end = position.index + 1;
+            match ranges.last_mut() {
+                Some(range) if mode == ReceiptMode::Shared && range.end >= position.index => {
+                    range.end = end;
                 }
-                _ => runs.push((position, 1)),
+                _ => ranges.push(position.index..end),
             }
-            let status = reader.get_status(&block.get_event(position.index))?;
-            results.push(RequestResult::Recorded {
-                status,
-                position,
-                receipt_index: runs.len() - 1,
-            });
+            let status = reader.get_status(&block.get_event(position.index)?)?;
+            let receipt_index = receipts.len() + ranges.len() - 1;
+            results[request_index] = RequestResult::Recorded { status, position, receipt_index };
         }
-        let receipts = runs.into_iter().map(|(Position { height, index }, count)| {
-            reader.read_block(height)?.create_receipt(index..index + count, signer)
-        });
-        Ok(Acknowledgement { results, receipts: receipts.collect::<io::Result<_>>()? })
+        receipts.extend(reader.read_block(group[0].0)?.create_receipts(&ranges, signer)?);
     }
+    Ok(Acknowledgement { results, receipts })
+}
+
+/// Returns whether the request at `index` of `block` has the key of `request`, but other content.
+fn is_conflict(request: &Request, block: &ExecutedBlock, index: u32) -> io::Result<bool> {
+    let recorded = block.block.requests.get(index as usize).ok_or_else(report_misplacement)?;
+    if request.is_resend_of(recorded) {
+        return Ok(false);
+    }
+    let has_same_key = request.get_key().is_some_and(|key| recorded.get_key() == Some(key));
+    has_same_key.then_some(true).ok_or_else(report_misplacement)
+}
+
+fn report_misplacement() -> io::Error {
+    io::Error::other("a placement does not match its requests")
 }
 
 /// Returns the position of each request whose key is recorded, and a submission of the others.

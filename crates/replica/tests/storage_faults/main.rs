@@ -2,6 +2,7 @@
 
 mod damage;
 mod devices;
+mod old_blocks;
 mod quarantine;
 mod region;
 mod rejoin;

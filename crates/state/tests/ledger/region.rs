@@ -69,8 +69,17 @@ impl TestRegion {
         region
     }
 
+    /// Also checks that each event can be read by its index.
     pub fn execute(&mut self, block: Block) -> Execution {
-        self.ledger.execute(&Block { time_ms: self.time_ms, ..block }, &mut self.outbox).unwrap()
+        let block = Block { time_ms: self.time_ms, ..block };
+        let execution = self.ledger.execute(&block, &mut self.outbox).unwrap();
+        let mut event_count = 0;
+        execution.results.visit_events(&block, |event| {
+            assert_eq!(execution.results.get_event(&block, event_count), Some(event));
+            event_count += 1;
+        });
+        assert_eq!(execution.results.get_event(&block, event_count), None);
+        execution
     }
 
     pub fn submit(&mut self, request: Request) -> Outcome {

@@ -75,6 +75,11 @@ impl MemoryDisk {
         self.state.lock().names.values().map(|inode| inode.lock().data.len() as u64).sum()
     }
 
+    /// Returns the number of bytes that were read since the last crash.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.state.lock().read_bytes
+    }
+
     fn create_handle(&self, state: &DiskState, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(MemoryFile {
             disk: self.clone(),
@@ -140,6 +145,7 @@ type Directory = BTreeMap<String, SharedInode>;
 
 #[derive(Default)]
 struct DiskState {
+    read_bytes: u64,
     names: Directory,
     durable_names: Directory,
     unsynced_operations: Vec<DirectoryOperation>,
@@ -291,7 +297,8 @@ impl fmt::Debug for MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.lock_disk()?;
+        let mut state = self.lock_disk()?;
+        state.read_bytes += buffer.len() as u64;
         let inode = self.inode.lock();
         let source = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));
         let source = source.ok_or_else(|| {
