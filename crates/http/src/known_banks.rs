@@ -3,7 +3,6 @@
 //! No bank is ever removed, so a known member needs no check. A bank that is not known may have
 //! been added a moment ago, and is refused only after a linearizable read of the directory.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -11,24 +10,26 @@ use zledger_types::{BankId, Directory, Genesis};
 
 pub(crate) struct KnownBanks {
     genesis: Arc<Genesis>,
-    added_banks: RwLock<BTreeSet<BankId>>,
+    /// Of the directories that were read, one with the most banks. It has those of all the others.
+    directory: RwLock<Arc<Directory>>,
 }
 
 impl KnownBanks {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { genesis, added_banks: RwLock::default() }
+        let directory = RwLock::new(Arc::new(Directory::new(&genesis)));
+        Self { genesis, directory }
     }
 
     /// Takes no lock for a founding bank.
     pub fn contains(&self, bank: BankId) -> bool {
-        self.genesis.has_bank(bank) || self.added_banks.read().contains(&bank)
+        self.genesis.has_bank(bank) || self.directory.read().get_home_region(bank).is_some()
     }
 
-    pub fn update(&self, directory: &Directory) {
-        let banks = directory.list_banks().map(|(bank, _)| bank);
-        let new_banks: Vec<_> = banks.filter(|&bank| !self.contains(bank)).collect();
-        if !new_banks.is_empty() {
-            self.added_banks.write().extend(new_banks);
+    /// Takes constant time, because every ISO 20022 message reads the directory.
+    pub fn update(&self, directory: &Arc<Directory>) {
+        let mut known = self.directory.write();
+        if directory.count_banks() > known.count_banks() {
+            *known = directory.clone();
         }
     }
 }

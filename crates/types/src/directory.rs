@@ -64,6 +64,11 @@ impl Directory {
         self.home_regions.get(&bank).copied()
     }
 
+    /// Returns the number of members, which never decreases.
+    pub fn count_banks(&self) -> usize {
+        self.home_regions.len()
+    }
+
     /// Iterates over the members with their home regions.
     pub fn list_banks(&self) -> impl Iterator<Item = (BankId, RegionId)> {
         self.home_regions.iter().map(|(&bank, &region)| (bank, region))
