@@ -2,9 +2,10 @@
 //!
 //! The pacer learns the p99 latency of local requests while the leader has no bulk work. During a
 //! replay it steers the rate so that one local request in ten is slower than a limit a little above
-//! that, which keeps the replay's own p99 under twice the normal one. Counting a tenth needs far fewer samples than
-//! measuring a p99, and a single stall does not dominate it. The floor is far above the live arrival
-//! rate, so a backlog always shrinks. See `journal/replay-pacing.md`.
+//! that. Counting a tenth needs far fewer samples than measuring a p99, and a single stall does not
+//! dominate it. If the p99 of about the last second nears twice the normal one all the same, the
+//! rate falls. The floor is far above the live arrival rate, so a backlog always shrinks. See
+//! `journal/replay-pacing.md`.
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,14 @@ const TARGET_SLOW_SHARE: f64 = 0.1;
 /// The relative change of the rate after a period without a slow request, and its lower limit.
 const MAX_INCREASE: f64 = 0.05;
 const MAX_DECREASE: f64 = 0.1;
+/// The replay's p99 must stay below this percentage of the normal one.
+const TAIL_PERCENT: u64 = 185;
+const MAX_TAIL_SHARE: f64 = 0.01;
+/// A period counts with at most this share, so that one stall does not lower the rate.
+const MAX_PERIOD_TAIL_SHARE: f64 = 0.05;
+/// The weight of one period in the moving average of that share.
+const TAIL_GAIN: f64 = 0.05;
+const TAIL_DECREASE: f64 = 0.01;
 const PERIOD_US: u64 = 50_000;
 
 #[derive(Debug)]
@@ -32,6 +41,8 @@ pub(super) struct Pacer {
     /// Negative after a delivery that was larger than the balance.
     tokens: f64,
     refilled_at_us: u64,
+    /// The recent share of local requests above [`TAIL_PERCENT`].
+    tail_share: f64,
     normal: NormalLatency,
     period: Period,
 }
@@ -50,6 +61,7 @@ impl Pacer {
             rate: INITIAL_RATE,
             tokens: 0.0,
             refilled_at_us: now_us,
+            tail_share: 0.0,
             normal: NormalLatency::default(),
             period: Period { start_us: now_us, ..Period::default() },
         }
@@ -100,10 +112,17 @@ impl Pacer {
     }
 
     fn adjust_rate(&mut self, latencies_us: &[u64]) {
-        let limit_us = self.normal.p99_us * SLOW_PERCENT / 100;
-        let slow_count = latencies_us.iter().filter(|&&us| us > limit_us).count();
-        let slow_share = slow_count as f64 / latencies_us.len().max(1) as f64;
-        let change = (MAX_INCREASE * (1.0 - slow_share / TARGET_SLOW_SHARE)).max(-MAX_DECREASE);
+        let get_share_above = |percent: u64| {
+            let limit_us = self.normal.p99_us * percent / 100;
+            let count = latencies_us.iter().filter(|&&us| us > limit_us).count();
+            count as f64 / latencies_us.len().max(1) as f64
+        };
+        let period_tail_share = get_share_above(TAIL_PERCENT).min(MAX_PERIOD_TAIL_SHARE);
+        self.tail_share += TAIL_GAIN * (period_tail_share - self.tail_share);
+        let max_change =
+            if self.tail_share > MAX_TAIL_SHARE { -TAIL_DECREASE } else { MAX_INCREASE };
+        let change = MAX_INCREASE * (1.0 - get_share_above(SLOW_PERCENT) / TARGET_SLOW_SHARE);
+        let change = change.clamp(-MAX_DECREASE, max_change);
         self.rate = (self.rate * (1.0 + change)).clamp(MIN_RATE, MAX_RATE);
     }
 }
@@ -173,6 +192,16 @@ mod tests {
         // The normal p99 is 1,990 us. A delay of 587 us moves the p90 to 125% of that.
         let delivered = run_replay(false, |rate| 497 + (rate / 10_000.0) as u64);
         assert!((800_000.0..1_000_000.0).contains(&delivered), "{delivered}");
+    }
+
+    #[test]
+    fn rate_stays_below_where_only_the_p99_doubles() {
+        let request_count = std::cell::Cell::new(0);
+        let delivered = run_replay(false, |rate| {
+            let is_delayed = request_count.replace(request_count.get() + 1) % 40 == 0;
+            if is_delayed && rate > 700_000.0 { 5_000 } else { 0 }
+        });
+        assert!((500_000.0..1_100_000.0).contains(&delivered), "{delivered}");
     }
 
     #[test]
