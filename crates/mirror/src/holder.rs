@@ -61,6 +61,10 @@ impl Holder {
         }
     }
 
+    pub fn set_write_rate(&mut self, bytes_per_second: u64) {
+        self.pacer.set_rate(bytes_per_second);
+    }
+
     /// Applies queued messages and then merges, as far as the pacer allows.
     pub fn run_step(&mut self, now_ms: u64, readable: u64, defer_large: bool) -> io::Result<()> {
         self.store.set_readable_checkpoint(readable);

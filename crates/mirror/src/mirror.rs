@@ -205,6 +205,13 @@ impl Mirror {
         }
     }
 
+    /// Limits the disk writes of this replica's present holder, if it has one.
+    pub fn set_write_rate(&mut self, bytes_per_second: u64) {
+        if let Some(holder) = &mut self.holder {
+            holder.set_write_rate(bytes_per_second);
+        }
+    }
+
     /// Does a bounded step of work. Call after inputs, and about every 10 ms. Disk errors are
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {

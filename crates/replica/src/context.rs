@@ -54,6 +54,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Returns the disk bandwidth that maintenance may use now, and the mirror likewise.
+    pub fn get_background_bytes_per_second(&self) -> u64 {
+        /// No client waits for the disk of an idle replica.
+        const IDLE_FACTOR: u64 = 16;
+        let factor = if self.is_idle.load(Ordering::Relaxed) { IDLE_FACTOR } else { 1 };
+        factor * self.settings.background_bytes_per_second
+    }
+
     pub fn region(&self) -> RegionId {
         self.signer.region
     }

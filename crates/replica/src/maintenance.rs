@@ -26,8 +26,6 @@ const STEPS_PER_MERGE_STEP: u64 = 8;
 /// a write. One step frees this many parcels of each outbox, and their size counts several times.
 const DISCARD_STEP_PARCEL_COUNT: u64 = 16;
 const DISCARD_COST_FACTOR: u64 = 4;
-/// The multiple of the budget that an idle replica uses, since no client waits for its disk.
-const IDLE_BUDGET_FACTOR: u64 = 16;
 
 /// The background actor.
 pub struct Maintenance {
@@ -128,12 +126,6 @@ impl Maintenance {
         Ok(byte_count * DISCARD_COST_FACTOR)
     }
 
-    fn get_bytes_per_second(&self) -> u64 {
-        let is_idle = self.context.is_idle.load(Ordering::Relaxed);
-        let factor = if is_idle { IDLE_BUDGET_FACTOR } else { 1 };
-        factor * self.context.settings.background_bytes_per_second
-    }
-
     /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
     fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
         let (context, settings) = (&self.context, &self.context.settings);
@@ -172,7 +164,7 @@ impl Actor for Maintenance {
             0 => self.step_scrub(start_us)?,
             // Memtables would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
-            byte_count => byte_count * 1_000_000 / self.get_bytes_per_second(),
+            byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
         };
         Ok(Some(start_us + delay_us))
     }

@@ -74,6 +74,7 @@ impl Actor for MirrorHost {
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let now = ports.now();
+        self.mirror.set_write_rate(self.context.get_background_bytes_per_second());
         for output in self.mirror.poll_output(now)? {
             match output {
                 MirrorOutput::SendToReplica(replica, payload) => {

@@ -10,7 +10,7 @@ use crate::message::{
     HolderMessage, OriginStatus, Outbox, RegionMessage, ScanChunk, ScanRequest, SessionId,
 };
 
-const HOLDER_WINDOW_CHUNKS: u64 = 4;
+const HOLDER_WINDOW_CHUNKS: u64 = 1;
 const HOLDER_RETRANSMISSION_TIMEOUT_MS: u64 = 300;
 /// A holder that is this far behind the fastest one is excluded, and gets its own scan later.
 const MAX_HOLDER_LAG_MS: u64 = 2000;
