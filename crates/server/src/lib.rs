@@ -17,6 +17,7 @@ mod process;
 mod queue;
 mod scheduling;
 mod shutdown;
+mod staging;
 mod threads;
 mod wan;
 

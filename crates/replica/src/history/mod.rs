@@ -30,6 +30,7 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::reader::{HistoryReader, Side};
 use self::resolutions::Resolution;
+use crate::StagingStore;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -54,6 +55,7 @@ struct BlockCache {
 
 pub(crate) struct History {
     pub log: LogReader,
+    pub staging: StagingStore,
     pub files: Files,
     /// Maps the keyed hash of a side and a request key to the position of its first event.
     pub index: Index,
@@ -70,6 +72,7 @@ impl History {
     /// `files` end at `view.height`.
     pub fn new(
         log: LogReader,
+        staging: StagingStore,
         files: Files,
         index: Index,
         index_secret: &[u8; 16],
@@ -78,6 +81,7 @@ impl History {
     ) -> Self {
         Self {
             log,
+            staging,
             files,
             index,
             index_hasher: SipHasher13::new_with_key(index_secret),
@@ -157,7 +161,11 @@ impl History {
 
     /// Reads the stored results of the executed block in `entry`, without the cache.
     pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
-        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
+        ExecutedBlock::decode(
+            entry,
+            &self.staging,
+            &self.files.blocks.records.read(entry.index - 1)?,
+        )
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
