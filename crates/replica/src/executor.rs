@@ -11,7 +11,7 @@ use zledger_state::{Execution, Ledger, Seal};
 use zledger_types::{Block, Command, Control, LinkMode, RegionView};
 
 use crate::context::Context;
-use crate::history::{BlockRecord, ExecutedBlock, Files};
+use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
 use crate::node::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
@@ -64,7 +64,7 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
-        let block = self.context.history.staging.wait_for_block(entry)?;
+        let block = decode_block(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;

@@ -13,15 +13,13 @@ use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Checkpoint, Command, Cut, Hash, Head, Lane, Now, PrefixProof, RegionId, RegionView, Stream,
-    Tree,
+    Checkpoint, Cut, Hash, Head, Lane, Now, PrefixProof, RegionId, RegionView, Stream, Tree,
 };
 
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
 use crate::node::{Leadership, TICK_US};
-use crate::staging::Stager;
 use crate::{Actor, CallInput, MirrorInput, NodeInput, PeerMessage, Ports, WanCommand};
 
 /// An input of [`GatewayHost`].
@@ -108,7 +106,6 @@ pub struct GatewayHost {
     gateway: Option<Gateway<HistoryStore>>,
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
-    stager: Stager,
     seed: u64,
     next_tick_us: u64,
 }
@@ -122,7 +119,6 @@ impl GatewayHost {
             leadership: None,
             gateway: None,
             has_pending_members: false,
-            stager: Stager::default(),
             seed,
             next_tick_us: 0,
         }
@@ -247,9 +243,6 @@ impl Actor for GatewayHost {
         match input {
             GatewayInput::Leadership(leadership) => {
                 self.leadership = leadership;
-                if let Some(leadership) = leadership {
-                    self.stager.begin_leadership(leadership.term);
-                }
                 if self.gateway.take().is_some() {
                     ports.send(WanCommand::Deactivate);
                 }
@@ -283,18 +276,10 @@ impl Actor for GatewayHost {
         let outputs = gateway.poll_output(now)?;
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
-        let staging = &self.context.history.staging;
         for output in outputs {
             match output {
                 GatewayOutput::Send(region, lane, payload) => {
                     ports.send(WanCommand::Send(region, lane, payload));
-                }
-                GatewayOutput::Propose(Command::DeliverHolds(source, parcel))
-                    if self.context.settings.stage_replay && Stager::is_eligible(&parcel) =>
-                {
-                    let weight = parcel.transfers.len();
-                    let parcel = self.stager.push_parcel(source, &parcel, staging);
-                    ports.send(NodeInput::ProposeStaged { leadership, parcel, weight });
                 }
                 GatewayOutput::Propose(command) => {
                     ports.send(NodeInput::Propose(leadership, command))
@@ -302,7 +287,6 @@ impl Actor for GatewayHost {
                 GatewayOutput::Routed { from, payload } => deliver_routed(from, &payload, ports),
             }
         }
-        self.stager.close_chunk_if_due(staging);
         Ok(Some(wake_time_us))
     }
 }

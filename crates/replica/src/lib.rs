@@ -41,7 +41,6 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
-mod staging;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
 pub use calls::{CallHost, CallInput};
@@ -62,5 +61,4 @@ pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use snapshots::SnapshotJob;
-pub use staging::{MAX_STAGED_CHUNK_BYTES, StagingStore};
 pub use zledger_consensus::{DiskOrigin, WriteBatch};

@@ -14,7 +14,7 @@ use crate::keys::SigningKeys;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::{
     CallHost, Executor, GatewayHost, Health, LogHost, Maintenance, MirrorHost, Node, Ports,
-    Preallocation, Service, Settings, StagingStore,
+    Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -82,7 +82,6 @@ impl<P: Ports> Replica<P> {
             holder_count: settings.mirror_holder_count.min(replica_count),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
-        let staging = StagingStore::open(disk.clone())?;
         let preallocation = Preallocation(log.get_preallocator());
         let (secret, cache_weight) = (&identity.index_secret, settings.block_cache_weight);
         let context = Arc::new(Context {
@@ -92,15 +91,7 @@ impl<P: Ports> Replica<P> {
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),
-            history: History::new(
-                log,
-                staging,
-                files,
-                index,
-                secret,
-                cache_weight,
-                ledger.get_view(),
-            ),
+            history: History::new(log, files, index, secret, cache_weight, ledger.get_view()),
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),

@@ -12,11 +12,6 @@ pub struct Settings {
     /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
     /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
     pub overlap_rounds: bool,
-    /// Whether the leader replicates large hold parcels ahead of time, and orders only references
-    /// to them. It keeps a replay's bytes off the node and log threads. It is off because it is a
-    /// prototype without repair, backup or power-loss recovery; turn it on only to measure, and on
-    /// every replica. See `journal/replay-pacing.md`.
-    pub stage_replay: bool,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The number of replicas that hold mirrors of the other regions.
@@ -47,7 +42,6 @@ impl Default for Settings {
         Self {
             election_timeout_ms: 300,
             overlap_rounds: false,
-            stage_replay: false,
             link: LinkSettings::default(),
             mirror_holder_count: 3,
             tolerated_rollbacks: 1,

@@ -17,7 +17,6 @@ mod process;
 mod queue;
 mod scheduling;
 mod shutdown;
-mod staging;
 mod threads;
 mod wan;
 

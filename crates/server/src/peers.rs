@@ -24,7 +24,6 @@ use zledger_types::{Genesis, RegionId};
 use crate::members::PeerBook;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
-use crate::staging::{self, StagingNetwork};
 
 const PROTOCOL: &[u8] = b"zledger-peer/2";
 const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -92,7 +91,6 @@ struct Acceptor {
     book: watch::Sender<PeerBook>,
     /// By replica index.
     budgets: Arc<[Budget]>,
-    staging: Option<Arc<StagingNetwork>>,
 }
 
 /// The connections before they start.
@@ -112,7 +110,7 @@ impl PeerNetwork {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
         client_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
-        server_tls.alpn_protocols = vec![PROTOCOL.to_vec(), staging::PROTOCOL.to_vec()];
+        server_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
@@ -140,19 +138,12 @@ impl PeerNetwork {
             region,
             book,
             budgets,
-            staging: None,
         };
         Ok((Self { dialers, acceptor }, queues))
     }
 
     /// Spawns the connection tasks on the current runtime.
-    pub fn start(
-        mut self,
-        listener: std::net::TcpListener,
-        staging: Option<Arc<StagingNetwork>>,
-        ports: &ServerPorts,
-    ) -> io::Result<()> {
-        self.acceptor.staging = staging;
+    pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
         listener.set_nonblocking(true)?;
         tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
         for dialer in self.dialers {
@@ -234,9 +225,8 @@ impl Acceptor {
                 Ok((stream, address)) => {
                     let (acceptor, ports) = (self.clone(), ports.clone());
                     tokio::spawn(async move {
-                        if let Err(error) = acceptor.serve(stream, handshake, &ports).await {
-                            tracing::debug!(%address, %error, "a connection from a replica ended");
-                        }
+                        let Err(error) = acceptor.serve(stream, handshake, &ports).await;
+                        tracing::debug!(%address, %error, "a connection from a replica ended");
                     });
                 }
                 Err(error) => {
@@ -252,7 +242,7 @@ impl Acceptor {
         stream: TcpStream,
         handshake: OwnedSemaphorePermit,
         ports: &ServerPorts,
-    ) -> io::Result<()> {
+    ) -> io::Result<Infallible> {
         let stream =
             timeout(HANDSHAKE_TIMEOUT, self.tls.accept(configure_socket(stream)?)).await??;
         drop(handshake);
@@ -263,14 +253,6 @@ impl Acceptor {
             Some((region, replica)) if region == self.region.0 => replica,
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
-        if stream.get_ref().1.alpn_protocol() == Some(staging::PROTOCOL) {
-            let staging = self.staging.clone().filter(|_| !self.book.borrow().is_retired(replica));
-            let staging = staging.ok_or_else(|| {
-                io::Error::other(format!("staging is disabled for replica {replica}"))
-            })?;
-            let (socket, tls) = stream.into_inner();
-            return staging.spawn_sender(replica, tls, socket.into_std()?);
-        }
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
         let receive_frames = async {
             read_frame(&mut stream, &mut frame).await?;
@@ -288,13 +270,13 @@ impl Acceptor {
                 }
             }
         };
-        let Err(error) = tokio::select! {
+        let result = tokio::select! {
             biased;
             result = wait_until_retired(self.book.subscribe(), replica) => result,
             result = receive_frames => result,
         };
         ports.send(NodeInput::Disconnected(replica));
-        Err(error)
+        result
     }
 }
 

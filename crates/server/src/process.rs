@@ -24,7 +24,6 @@ use crate::members::{KeyFile, MemberFollower, PeerBook};
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts, create_queues};
 use crate::shutdown::{ApiServer, shut_down};
-use crate::staging::{StagingNetwork, is_staging_enabled};
 use crate::threads::{Failure, start_actors};
 use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
 
@@ -135,10 +134,6 @@ impl Process<'_> {
         let config = self.config;
         restrict_directory(&config.data_directory)?;
         replica.service.attach_key_store(KeyFile::new(config))?;
-        let create_staging = || {
-            StagingNetwork::new(config, replica.service.clone(), ports.clone(), peers.subscribe())
-        };
-        let staging = is_staging_enabled().then(create_staging).transpose()?.map(Arc::new);
         let follower = MemberFollower {
             config: config.clone(),
             genesis: self.genesis.clone(),
@@ -150,7 +145,7 @@ impl Process<'_> {
         let peer_listener = std::net::TcpListener::bind(config.peer_address)
             .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
         let (service, failures) =
-            start_actors(replica, receivers, peer_network, peer_listener, staging, &ports)?;
+            start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
         if let Err(error) =
             attestation::start_listener(&config.runtime_directory, &self.signer, service.clone())
         {
@@ -227,7 +222,6 @@ fn build_settings(config: &ServerConfig) -> Settings {
     Settings {
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
-        stage_replay: is_staging_enabled(),
         link: config.link,
         snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
         min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),

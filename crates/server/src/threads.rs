@@ -14,7 +14,6 @@ use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
 use crate::queue::Queued;
 use crate::scheduling::ThreadClass::{self, Background, Bulk, Foreground};
-use crate::staging::StagingNetwork;
 
 /// The most inputs that an actor handles between two polls.
 const MAX_INPUT_BATCH: usize = 1024;
@@ -28,7 +27,6 @@ pub(crate) fn start_actors(
     receivers: Receivers,
     peer_network: PeerNetwork,
     peer_listener: TcpListener,
-    staging: Option<Arc<StagingNetwork>>,
     ports: &ServerPorts,
 ) -> io::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
     let (failures, failure_receiver) = mpsc::unbounded_channel();
@@ -45,14 +43,9 @@ pub(crate) fn start_actors(
     spawner.spawn_actor("mirror", Background, replica.mirror, receivers.mirror)?;
     spawner.spawn_actor("calls", Bulk, replica.calls, receivers.calls)?;
     spawner.spawn_actor("maintenance", Background, replica.maintenance, receivers.snapshots)?;
-    if let Some(staging) = &staging {
-        let (writer, fetcher) = (staging.clone(), staging.clone());
-        spawner.spawn_thread("staging-write", Bulk, move |_| writer.run_writer())?;
-        spawner.spawn_thread("staging-fetch", Bulk, move |_| fetcher.run_fetcher())?;
-    }
     spawner.spawn_thread("node", Foreground, move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            peer_network.start(peer_listener, staging, ports)?;
+            peer_network.start(peer_listener, ports)?;
             run_node(replica.node, receivers.node, ports).await
         })
     })?;

@@ -57,7 +57,6 @@ pub enum Tag {
     SegmentBoundary = 90,
     PostingPage = 91,
     StatementCursor = 92,
-    StagedBlock = 100,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.

@@ -9,7 +9,6 @@ use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
 use zledger_types::*;
 
 use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
-use crate::StagingStore;
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);
@@ -43,13 +42,12 @@ impl Model {
         let (_, log) = Log::open(disk.clone(), LogOptions::default()).unwrap();
         let files = Files::open(&disk, 3, &Default::default()).unwrap();
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
-        let staging = StagingStore::open(disk.clone()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
         let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
         Self {
             rng: SmallRng::seed_from_u64(1),
-            history: History::new(log, staging, files, index, &[0; 16], usize::MAX, view),
+            history: History::new(log, files, index, &[0; 16], usize::MAX, view),
             disk,
             entries: Vec::new(),
             channels: Default::default(),

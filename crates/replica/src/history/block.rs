@@ -17,7 +17,6 @@ use zledger_types::{
 
 use super::event_path;
 use crate::health::create_quarantine_error;
-use crate::staging::{StagedBlock, StagingStore};
 
 /// What is stored about a block besides its log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,10 +43,6 @@ impl Format for BlockRecord {
 pub fn decode_block(entry: &Entry) -> io::Result<Block> {
     if entry.payload.is_empty() {
         return Ok(Block::default());
-    }
-    if StagedBlock::is_in_entry(entry) {
-        let message = format!("block {} refers to parcels outside the log", entry.index);
-        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     Block::decode(&entry.payload).map_err(|error| match error {
         DecodeError::Version { .. } => io::Error::new(io::ErrorKind::Unsupported, error),
@@ -78,11 +73,11 @@ impl ExecutedBlock {
     }
 
     /// Joins a log entry with its encoded [`BlockRecord`].
-    pub fn decode(entry: &Entry, staging: &StagingStore, record: &[u8]) -> io::Result<Self> {
+    pub fn decode(entry: &Entry, record: &[u8]) -> io::Result<Self> {
         let height = entry.index;
         let record =
             BlockRecord::decode(record).map_err(|error| report_rewritten_block(height, error))?;
-        let block = staging.read_block(entry)?;
+        let block = decode_block(entry)?;
         let shape =
             (record.header.height, record.results.outcomes.len(), record.results.commands.len());
         if shape != (height, block.requests.len(), block.commands.len()) {

@@ -30,7 +30,6 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::reader::{HistoryReader, Side};
 use self::resolutions::Resolution;
-use crate::StagingStore;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -55,7 +54,6 @@ struct BlockCache {
 
 pub(crate) struct History {
     pub log: LogReader,
-    pub staging: StagingStore,
     pub files: Files,
     /// Maps the keyed hash of a side and a request key to the position of its first event.
     pub index: Index,
@@ -72,7 +70,6 @@ impl History {
     /// `files` end at `view.height`.
     pub fn new(
         log: LogReader,
-        staging: StagingStore,
         files: Files,
         index: Index,
         index_secret: &[u8; 16],
@@ -81,7 +78,6 @@ impl History {
     ) -> Self {
         Self {
             log,
-            staging,
             files,
             index,
             index_hasher: SipHasher13::new_with_key(index_secret),
@@ -161,11 +157,7 @@ impl History {
 
     /// Reads the stored results of the executed block in `entry`, without the cache.
     pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
-        ExecutedBlock::decode(
-            entry,
-            &self.staging,
-            &self.files.blocks.records.read(entry.index - 1)?,
-        )
+        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

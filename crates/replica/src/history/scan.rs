@@ -4,11 +4,9 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use zledger_consensus::{Entry, LogSource};
-use zledger_types::encoding::Format;
+use zledger_consensus::LogSource;
 
 use super::{ExecutedBlock, History};
-use crate::staging::StagedBlock;
 
 /// The most blocks, and the most stored bytes after the first block, that are read at once.
 const MAX_BATCH_BLOCK_COUNT: u64 = 256;
@@ -49,30 +47,10 @@ impl History {
         drop(cache);
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
-        let mut entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        entries.truncate(count_entries_within_limit(&entries)?);
+        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
         let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
-        pairs
-            .map(|(entry, record)| {
-                ExecutedBlock::decode(entry, &self.staging, record).map(Arc::new)
-            })
-            .collect()
+        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new)).collect()
     }
-}
-
-/// Applies [`MAX_BATCH_BYTES`] to the staged parcels of `entries`.
-fn count_entries_within_limit(entries: &[Entry]) -> io::Result<usize> {
-    let mut staged_bytes = 0;
-    for (index, entry) in entries.iter().enumerate() {
-        if StagedBlock::is_in_entry(entry) {
-            let range = StagedBlock::decode(&entry.payload)?.get_range();
-            staged_bytes += range.end - range.start;
-            if staged_bytes >= MAX_BATCH_BYTES {
-                return Ok(index + 1);
-            }
-        }
-    }
-    Ok(entries.len())
 }

@@ -16,7 +16,6 @@ use super::pacer::Pacer;
 use super::seal_timer::{SealTimer, Unsealed};
 use super::{Placement, Submission, SubmitError};
 use crate::fair_queue::FairQueue;
-use crate::staging::StagedParcel;
 
 /// Submissions up to this weight overtake heavier ones, and their latency steers the pacer.
 const MAX_SMALL_WEIGHT: usize = 64;
@@ -66,11 +65,6 @@ impl<T> Queue<T> {
     }
 }
 
-enum Delivery {
-    Inline(Command),
-    Staged(StagedParcel),
-}
-
 struct Queued {
     origin: Origin,
     submission: Submission,
@@ -92,11 +86,7 @@ pub(super) struct Batcher {
     small: FairQueue<BankId, Queued>,
     large: FairQueue<BankId, Queued>,
     controls: Queue<Command>,
-    deliveries: Queue<Delivery>,
-    /// The length of the staging stream that a majority has synced.
-    staged_length: u64,
-    /// See [`Self::take_staged_parcels`].
-    round_parcels: Vec<(u32, StagedParcel)>,
+    deliveries: Queue<Command>,
     unexecuted: VecDeque<Unexecuted>,
     pacer: Pacer,
     seal_timer: SealTimer,
@@ -112,8 +102,6 @@ impl Batcher {
             large: FairQueue::new(MAX_QUEUE_WEIGHT),
             controls: Queue::new(),
             deliveries: Queue::new(),
-            staged_length: 0,
-            round_parcels: Vec::new(),
             unexecuted: VecDeque::new(),
             pacer: Pacer::new(now.monotonic_us),
             seal_timer: SealTimer::new(),
@@ -138,22 +126,8 @@ impl Batcher {
         let weight = command.get_weight();
         match command {
             Command::Control(_) => self.controls.push(command, weight),
-            _ => self.deliveries.push(Delivery::Inline(command), weight),
+            _ => self.deliveries.push(command, weight),
         }
-    }
-
-    /// Staged and inline deliveries share one queue, which keeps each stream in order.
-    pub fn push_staged_parcel(&mut self, parcel: StagedParcel, weight: usize) {
-        self.deliveries.push(Delivery::Staged(parcel), weight);
-    }
-
-    pub fn record_staged_length(&mut self, length: u64) {
-        self.staged_length = self.staged_length.max(length);
-    }
-
-    /// Returns the staged deliveries of the latest round's last block, with their command indexes.
-    pub fn take_staged_parcels(&mut self) -> Vec<(u32, StagedParcel)> {
-        std::mem::take(&mut self.round_parcels)
     }
 
     /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
@@ -172,7 +146,7 @@ impl Batcher {
     pub fn get_due_time_us(&self) -> u64 {
         if !(self.small.is_empty() && self.large.is_empty() && self.controls.items.is_empty()) {
             0
-        } else if self.has_ready_delivery() && self.can_propose_slice() {
+        } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
         } else {
             self.seal_timer.get_due_time_us()
@@ -224,7 +198,6 @@ impl Batcher {
         let requests = blocks.iter().flat_map(|block| &block.requests);
         let weight = requests.map(Request::get_weight).sum::<usize>() + delivery_weight;
         let content = blocks.iter().map(|block| self.classify(block)).max();
-        let content = content.max((!self.round_parcels.is_empty()).then_some(Unsealed::Parcels));
         self.seal_timer.record_block(now.monotonic_us, content.unwrap_or(Unsealed::Nothing), weight)
     }
 
@@ -258,25 +231,12 @@ impl Batcher {
     fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
         let queued_weight = self.deliveries.weight;
         if self.controls.items.is_empty() && self.can_propose_slice() {
-            while self.has_ready_delivery()
-                && let Some(delivery) =
-                    self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
             {
-                let index = (commands.len() + self.round_parcels.len()) as u32;
-                match delivery {
-                    Delivery::Inline(command) => commands.push(command),
-                    Delivery::Staged(parcel) => self.round_parcels.push((index, parcel)),
-                }
+                commands.push(command);
             }
         }
         queued_weight - self.deliveries.weight
-    }
-
-    fn has_ready_delivery(&self) -> bool {
-        self.deliveries.items.front().is_some_and(|(delivery, _)| match delivery {
-            Delivery::Inline(_) => true,
-            Delivery::Staged(parcel) => parcel.get_end_offset() <= self.staged_length,
-        })
     }
 
     fn can_propose_slice(&self) -> bool {

@@ -31,7 +31,6 @@ use self::reads::Reads;
 use self::tickets::{SubmitReply, Tickets};
 use crate::context::Context;
 use crate::executor::Query;
-use crate::staging::{StagedBlock, StagedParcel};
 use crate::{Actor, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Ports};
 
 /// The length of one consensus tick.
@@ -76,22 +75,6 @@ pub enum NodeInput {
     AttestDisk,
     /// An operator asks about the members, or for another leader.
     Membership(MembershipInput),
-    /// Orders the delivery of a staged parcel once [`Self::Staged`] covers it.
-    ProposeStaged {
-        /// The input is ignored if this has ended.
-        leadership: Leadership,
-        /// The parcel's location in the stream of the leadership's term.
-        parcel: StagedParcel,
-        /// The parcel's number of transfers.
-        weight: usize,
-    },
-    /// A majority has synced a prefix of a staging stream.
-    Staged {
-        /// The stream's term.
-        term: u64,
-        /// The prefix's length in bytes.
-        length: u64,
-    },
 }
 
 /// One uninterrupted period in which this replica accepts proposals.
@@ -308,14 +291,8 @@ impl Node {
             return Some(due_time_us);
         }
         let (blocks, answers) = batcher.build_round(last_index + 1, now);
-        let (mut parcels, last_height) =
-            (batcher.take_staged_parcels(), last_index + blocks.len() as u64);
         for (height, block) in (last_index + 1..).zip(blocks) {
-            let payload = if height == last_height && !parcels.is_empty() {
-                StagedBlock { block, parcels: std::mem::take(&mut parcels) }.encode()
-            } else {
-                block.encode()
-            };
+            let payload = block.encode();
             self.proposed_bytes = payload.len();
             let index = self.consensus.propose(payload.into());
             assert_eq!(index, Some(height), "a leader appends at the end of its log");
@@ -415,19 +392,6 @@ impl Actor for Node {
             NodeInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
-            NodeInput::ProposeStaged { leadership, parcel, weight } => match &mut self.leader_state
-            {
-                Some((current, batcher)) if *current == leadership => {
-                    batcher.push_staged_parcel(parcel, weight)
-                }
-                _ => {}
-            },
-            NodeInput::Staged { term, length } => match &mut self.leader_state {
-                Some((current, batcher)) if current.term == term => {
-                    batcher.record_staged_length(length)
-                }
-                _ => {}
-            },
             NodeInput::Propose(leadership, command) => match &mut self.leader_state {
                 Some((current, batcher)) if *current == leadership => batcher.push_command(command),
                 _ => {}

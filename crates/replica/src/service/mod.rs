@@ -38,17 +38,6 @@ pub struct Service<P> {
 }
 
 impl<P: Ports> Service<P> {
-    /// Returns the staging files, which the driver replicates.
-    pub fn get_staging_store(&self) -> &crate::StagingStore {
-        &self.context.history.staging
-    }
-
-    /// Returns the regional term, and its leader if one is known.
-    pub fn get_term_and_leader(&self) -> (u64, Option<u8>) {
-        let status = self.context.consensus_status.lock();
-        (status.term, status.leader)
-    }
-
     pub(crate) fn new(context: Arc<Context>, ports: P) -> Self {
         Self { context, ports }
     }
