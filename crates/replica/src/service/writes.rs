@@ -1,4 +1,4 @@
-//! A write: look up its keys, have the leader place the new ones, and answer from the history.
+//! A write: look up its keys, have the leader order the new ones, and answer from the history.
 //!
 //! No write is recorded after the revocation of its credential. The lookup finds any revocation up
 //! to its `covered_height`, and the leader refuses the submission if there is one above that.
@@ -31,7 +31,13 @@ impl<P: Ports> Service<P> {
         let result = async {
             self.check_membership(&requests).await?;
             let positions = self
-                .record(credential, bank, &requests, &mut loaded_blocks, &mut may_be_recorded)
+                .record_requests(
+                    credential,
+                    bank,
+                    &requests,
+                    &mut loaded_blocks,
+                    &mut may_be_recorded,
+                )
                 .await?;
             let signer =
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
@@ -56,7 +62,7 @@ impl<P: Ports> Service<P> {
     }
 
     /// Returns, for each request, the executed position of the first request with its key.
-    async fn record(
+    async fn record_requests(
         &self,
         credential: CredentialId,
         bank: BankId,
@@ -85,11 +91,11 @@ impl<P: Ports> Service<P> {
                 result
             };
             match result {
-                Ok(placed) => {
-                    let mut placed = placed.into_iter();
+                Ok(assigned) => {
+                    let mut assigned = assigned.into_iter();
                     return Ok(known
                         .into_iter()
-                        .filter_map(|known| known.or_else(|| placed.next()))
+                        .filter_map(|known| known.or_else(|| assigned.next()))
                         .collect());
                 }
                 Err(SubmitError::Overloaded) => {
@@ -127,7 +133,7 @@ impl<P: Ports> Service<P> {
     /// end, and those beyond the bank's share of its outbox. Local transfers are unaffected.
     fn check_channels(&self, bank: BankId, requests: &[Request]) -> Result<(), ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
-        let get_name = |region: RegionId| &context.genesis.regions()[region.index()].name;
+        let get_name = |region: RegionId| context.genesis.get_region_name(region);
         for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
             let is_for_region = |request: &&Request| matches!(request, Request::Transfer(it) if it.credit_account.region() == region);
             let new_count = requests.iter().filter(is_for_region).count() as u64;
@@ -142,8 +148,7 @@ impl<P: Ports> Service<P> {
                     get_name(alarm.region)
                 )));
             }
-            let limit =
-                view.administration.link.unwrap_or(context.settings.link).max_buffered_count;
+            let limit = context.get_link_settings(&view).max_buffered_count;
             if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
                 return Err(ServiceError::Overloaded(format!(
                     "bank {} has used its share of the outbox for {}, whose max_buffered_count \
@@ -166,7 +171,7 @@ fn acknowledge_requests(
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<Acknowledgement> {
     if positions.len() != requests.len() {
-        return Err(report_misplacement());
+        return Err(report_mismatch());
     }
     let mut sorted: Vec<_> = positions.iter().copied().zip(0..).collect();
     sorted.sort_unstable();
@@ -197,16 +202,16 @@ fn acknowledge_requests(
 
 /// Returns whether the request at `index` of `block` has the key of `request`, but other content.
 fn is_conflict(request: &Request, block: &ExecutedBlock, index: u32) -> io::Result<bool> {
-    let recorded = block.block.requests.get(index as usize).ok_or_else(report_misplacement)?;
+    let recorded = block.block.requests.get(index as usize).ok_or_else(report_mismatch)?;
     if request.is_resend_of(recorded) {
         return Ok(false);
     }
     let has_same_key = request.get_key().is_some_and(|key| recorded.get_key() == Some(key));
-    has_same_key.then_some(true).ok_or_else(report_misplacement)
+    has_same_key.then_some(true).ok_or_else(report_mismatch)
 }
 
-fn report_misplacement() -> io::Error {
-    io::Error::other("a placement does not match its requests")
+fn report_mismatch() -> io::Error {
+    io::Error::other("the assigned positions do not match their requests")
 }
 
 /// Returns the position of each request whose key is recorded, and a submission of the others.
