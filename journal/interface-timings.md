@@ -25,7 +25,7 @@ Repeated runs of one binary differed by up to 2 times, so only larger difference
 ## What was wrong
 
 All but the last fault have one cause: the unit of storage is a block, and code that needed one event
-paid for all 8,192. The benchmark resends single transfers, and had shown none of them.
+paid for all 8,192.
 
 The old and new binaries ran alternately on the large history. CPU time is in ms.
 
