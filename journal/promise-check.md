@@ -67,8 +67,8 @@ transfer never involved for a lost transfer.
 
 A second review found all three old expectations wrong. The id is still compared exactly, and
 `linearizability` still requires the 404 from a region that is not involved. `held` is allowed only
-for a refusal, and never after that region said `refunded`. One gap remains: the final lookups ask only
-the source, so a destination that reported a refusal as `held` forever would pass.
+for a refusal, and never after that region said `refunded`. The final reads now also ask
+the destination, so one that reported a refusal as `held` forever would fail.
 
 ## Feeds, statements, gateways and key rotations
 
@@ -103,14 +103,44 @@ between two features. None of them is within the checker's workload.
 | camt.053 called an interim balance `CLBD` | `ITBD` |
 | A repeated import appended to a torn line of `--receipts` | Remove that line first |
 
+## The SDK, administration and a soak
+
+A second list of the promises, made from the documents before reading the checker, had these gaps:
+the Python SDK, the operator's commands, revocation, replica replacement, the verifying commands, 429
+at the outbox limit, a destination's final status, holds during an outage, and a slow link's flush.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Bounding a soak's record | Rounds with a record each, whose model would have to trust the previous round's totals | One exact record, with a fixed number of operations and statement periods |
+| Replicas restart every few seconds, which hides leaks | Samples at the start and end only | One region has no replica fault during the long outage, and samples show the process's age |
+| Concurrent settings commands | A second linearizability check | One operator in each region, who resends until it has an outcome |
+| A timeout on a busy machine | A longer timeout | Fail at 60 s as before, keep waiting, and report late or never with the load average |
+
+Release builds, 3 x 7 replicas, an outage of 600 s, at load averages of 20 to 110. All 40 checks passed
+in both, with no timeout. The first ran before the detour stage existed.
+
+| Seed | Faults for | Requests | Kills; restarts | Wiped; restored; corrupted | Checks took | Checker's memory |
+|---|---|---|---|---|---|---|
+| 20270108 | 1,800 s | 267,231 | 2,076; 4,029 | 352; 567; 207 | 531 s | 4,696 MiB |
+| 31415 | 1,080 s | 231,241 | 1,105; 2,127 | 230; 280; 124 | 282 s | 4,034 MiB |
+
+In the first, the median replica of the region without faults went from 85 to 108 MiB over the outage,
+and stayed at 98 file descriptors; in the second, from 85 to 111 MiB and from 94 to 99. Two samples do
+not tell a filling cache from a slow leak.
+
+`key_rotations` verifies the whole chain of member sets after each rotation, which is quadratic: about
+2 of the first soak's 9 minutes of checks. The default run went from 78 to 93 s, and from 80 to 96 s on
+two cores, in one concurrent pair each.
+
 ## The checker can fail
 
-Besides the planted records, two throwaway builds ran on 3 x 3 with seed 1.
+Besides the planted records, three throwaway builds ran on 3 x 3, two of them with seed 1.
 
 | Defect | Result |
 |---|---|
 | Status, remote and checkpoint reads skip ReadIndex | 6 violations of `linearizability`, 4 of `final_statuses` and 3 of `checkpoint_monotonicity` in 5,554 requests |
 | The rejoin marker is in the data directory, so it is restored with the disk | 67 writes and 10 reads answered without a majority, 4 positions with two events, 19 contradicted headers, and a `fork` alarm |
+| The SDK raises `UnavailableError` after an attempt that may have applied, and omits `min_checkpoint` (seed 5) | 41 violations of `refused_writes` and 62 of `client_monotonicity` |
 
 The second run could not complete, so the model lacked most credits and reported thousands of false
 violations that buried the real ones. Checks that need the model are now `unknown` in that case.
@@ -120,8 +150,7 @@ violations that buried the real ones. Checks that need the model are now `unknow
 - SIGKILL keeps the page cache, so a missing fsync is invisible; see [power-loss.md](power-loss.md).
 - A status read's position is bounded above only by when later transfers were first sent. A credit or
   release that is visible before it commits would pass, unless it is then lost or moved.
-- Outages last seconds. The outbox limit and the 30 s flush of an autonomous link are not
-  targeted.
+- Outside a soak, outages last seconds, and the 30 s flush of an autonomous link is not targeted.
 - While a minority is down, `progress` requires only settled transfers and local reads. It does not
   see that remote reads depend on the three mirror holders.
 - A seed fixes the random choices but not the timing, so a failure is investigated from its record.
