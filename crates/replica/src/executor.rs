@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::Entry;
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
-use zledger_types::{Block, Command, Control, RegionView};
+use zledger_types::{Block, Command, Control, Outcome, RegionView};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
-use crate::node::TICK_US;
+use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
 
@@ -68,9 +68,11 @@ impl Executor {
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
-        let changes_view = block.is_sealed
-            || !block.commands.is_empty()
+        let concerns_gateway = !block.commands.is_empty()
             || self.ledger.administration().changed_height == entry.index;
+        // The outbox limit must count every acknowledged hold.
+        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
+        let changes_view = block.is_sealed || concerns_gateway || has_holds;
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.record_work(&block, ports);
         let history = &self.context.history;
@@ -80,7 +82,9 @@ impl Executor {
         if let Some(view) = new_view {
             match seal {
                 Some(seal) => self.publish_seal(seal, view, entry.term, ports),
-                None if status.is_leader => ports.send(GatewayInput::View(view)),
+                None if status.is_leader && concerns_gateway => {
+                    ports.send(GatewayInput::View(view))
+                }
                 None => {}
             }
         }
@@ -104,7 +108,7 @@ impl Executor {
     fn clear_recorded_attestation(&self, block: &Block) -> io::Result<()> {
         for command in &block.commands {
             if let Command::Control(Control::RecordAttestation(recorded)) = command {
-                self.context.health.update(|identity| {
+                self.context.health.update_identity(|identity| {
                     identity
                         .unrecorded_attestation
                         .take_if(|attestation| *attestation == **recorded);

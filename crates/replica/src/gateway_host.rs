@@ -19,7 +19,8 @@ use zledger_types::{
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
-use crate::node::{Leadership, TICK_US};
+use crate::node::Leadership;
+use crate::settings::TICK_US;
 use crate::{Actor, CallInput, MirrorInput, NodeInput, PeerMessage, Ports, WanCommand};
 
 /// An input of [`GatewayHost`].

@@ -113,7 +113,7 @@ impl Health {
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
         let result = match quarantine {
-            Some(QuarantineError(quarantine)) => self.update(|identity| {
+            Some(QuarantineError(quarantine)) => self.update_identity(|identity| {
                 identity.quarantine.get_or_insert_with(|| quarantine.clone());
             }),
             None if error.kind() == io::ErrorKind::InvalidData => self.mark_damaged(error),
@@ -154,7 +154,7 @@ impl Health {
     }
 
     /// Applies `change` to the identity, and stores it if it differs.
-    pub(crate) fn update(&self, change: impl FnOnce(&mut Identity)) -> io::Result<()> {
+    pub(crate) fn update_identity(&self, change: impl FnOnce(&mut Identity)) -> io::Result<()> {
         let _store_guard = self.store_lock.lock();
         let mut identity = self.get_identity();
         change(&mut identity);
@@ -167,7 +167,7 @@ impl Health {
 
     /// Makes the next start locate the damage.
     pub(crate) fn mark_damaged(&self, error: &io::Error) -> io::Result<()> {
-        self.update(|identity| {
+        self.update_identity(|identity| {
             if !std::mem::replace(&mut identity.is_damaged, true) {
                 add_damage(identity, error.to_string());
             }
@@ -176,7 +176,7 @@ impl Health {
 
     /// Reports damage that the caller repairs without a restart.
     pub(crate) fn count_damage(&self, cause: String) -> io::Result<()> {
-        self.update(|identity| add_damage(identity, cause))
+        self.update_identity(|identity| add_damage(identity, cause))
     }
 
     /// Rewrites the identity files if one of them is damaged.

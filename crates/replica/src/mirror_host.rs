@@ -10,7 +10,8 @@ use zledger_types::{AccountChanges, Command, RegionId, RegionView};
 
 use crate::context::Context;
 use crate::gateway_host::RoutedMessage;
-use crate::node::{Leadership, TICK_US};
+use crate::node::Leadership;
+use crate::settings::TICK_US;
 use crate::{Actor, ExecutorInput, GatewayInput, NodeInput, PeerMessage, Ports};
 
 /// An input of [`MirrorHost`].

@@ -16,7 +16,8 @@ use zledger_types::Quarantine;
 use zledger_types::encoding::Format;
 
 use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
-use crate::node::{StoredMarker, TICK_US};
+use crate::node::StoredMarker;
+use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
 
@@ -95,7 +96,7 @@ pub(crate) fn recover_state(
         Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
         result => {
             let state = result?;
-            health.update(|identity| identity.is_damaged = false)?;
+            health.update_identity(|identity| identity.is_damaged = false)?;
             Ok((state, None))
         }
     }
@@ -114,7 +115,7 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
 
 /// Also stores that the replica is behind, because a reboot erases the marker that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
-    health.update(|identity| {
+    health.update_identity(|identity| {
         // The marker is from before the format: of an earlier cluster, or of this one.
         if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
             identity.origin = DiskOrigin::Reformatted;
@@ -123,7 +124,7 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     let origin = health.get_identity().origin;
     let state = open_state(config, config.disk.clone(), origin)?;
     if state.consensus.get_trust() == Trust::Behind && origin == DiskOrigin::Existing {
-        health.update(|identity| identity.origin = DiskOrigin::RolledBack)?;
+        health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
     }
     Ok(state)
 }
@@ -203,10 +204,10 @@ fn load_derived(
 
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
-    health.update(|identity| identity.needs_rebuild = true)?;
+    health.update_identity(|identity| identity.needs_rebuild = true)?;
     remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
     disk.sync_directory()?;
-    health.update(|identity| identity.needs_rebuild = false)
+    health.update_identity(|identity| identity.needs_rebuild = false)
 }
 
 fn remove_files(disk: &dyn Disk, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -173,10 +173,10 @@ impl RepairHost {
     fn finish_repair(&mut self, is_behind: bool, context: &Context) -> io::Result<()> {
         let Some(mut repair) = self.repair.take() else { return Ok(()) };
         if is_behind {
-            context.health.update(|identity| identity.origin = DiskOrigin::RolledBack)?;
+            context.health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
         }
         repair.finish()?;
-        context.health.update(|identity| identity.is_damaged = false)?;
+        context.health.update_identity(|identity| identity.is_damaged = false)?;
         Err(io::Error::new(io::ErrorKind::Interrupted, "the log is repaired"))
     }
 }

@@ -3,6 +3,9 @@
 use zledger_storage::{IndexOptions, LogOptions};
 use zledger_types::LinkSettings;
 
+/// The length of one consensus tick.
+pub(crate) const TICK_US: u64 = 10_000;
+
 /// Timeouts, limits and budgets.
 #[derive(Clone, Debug)]
 pub struct Settings {

@@ -87,3 +87,21 @@ async fn repeated_command_completes_an_unreachable_region_and_changes_nothing_tw
     wait_until("the link is connected", async || has_mode(LinkMode::Connected).await).await;
     cluster.check_invariants().await;
 }
+
+#[tokio::test]
+async fn outbox_limit_counts_holds_that_are_not_sealed_yet() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
+    let bank = cluster.get_owner("sg:1:1").with_retries(false);
+    let send_hold = async || bank.send_transfer(&build_transfer("sg:1:1", "fra:2:1", 1)).await;
+    // One bank may use half of the outbox, so each limit admits three more holds.
+    for limit in (6..=30).step_by(6) {
+        cluster.run_json(&format!("admin set-link --region sg --max-buffered-count {limit}")).await;
+        for _ in 0..3 {
+            send_hold().await.unwrap();
+        }
+        let refusal = send_hold().await.unwrap_err();
+        assert!(refusal.has_code(ProblemCode::Overloaded), "limit {limit}: {refusal}");
+    }
+}

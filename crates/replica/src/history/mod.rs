@@ -93,7 +93,7 @@ impl History {
         self.height.load(Ordering::Acquire)
     }
 
-    /// Returns the cross-region state after the last block that had a command or a seal.
+    /// Returns the cross-region state after the last block that had a hold, a command or a seal.
     pub fn get_view(&self) -> Arc<RegionView> {
         self.view.lock().clone()
     }

@@ -31,7 +31,7 @@ impl Node {
         let (health, status) = (&self.context.health, self.consensus.get_status());
         health.check_running()?;
         if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
-            health.update(|identity| identity.origin = DiskOrigin::Existing)?;
+            health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
         }
         if status.is_leader && health.is_stopping.load(Ordering::Relaxed) {
             self.consensus.transfer_leadership();

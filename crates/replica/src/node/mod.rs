@@ -36,10 +36,9 @@ pub use self::message::{
 use self::pending::PendingSubmissions;
 use self::reads::Reads;
 use crate::context::Context;
+use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
 
-/// The length of one consensus tick.
-pub(crate) const TICK_US: u64 = 10_000;
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 

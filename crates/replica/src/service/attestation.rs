@@ -34,7 +34,7 @@ impl<P: Ports> Service<P> {
             tracing::warn!(statement.reason, "an operator attested the disk");
             context
                 .health
-                .update(|identity| identity.unrecorded_attestation = Some(attestation))?;
+                .update_identity(|identity| identity.unrecorded_attestation = Some(attestation))?;
             self.ports.send(NodeInput::AttestDisk);
             return Ok(());
         };
