@@ -48,6 +48,18 @@ The 500 B rounds are too short for a fill step to become due, so they show a seg
 
 Chosen: writes into segments that are zero-filled at the writer's pace. Never calling the preallocator gives the `fallocate` design. Neither design reached 1,000 syncs/s of 40 kB on each of 21 logs: both saturate near 500, so 40 MB/s per replica needs batches of 80 kB or more.
 
+## A reserve for the replay
+
+Filling at the writer's pace doubles the bytes of a burst, and during a drain the device's time sets the local p99 ([replay-pacing.md](replay-pacing.md#the-disk-not-the-cpu), which has the figures).
+
+| Option | Verdict |
+|---|---|
+| No zeros during a replay | Every sync then converts extents, which the probe above shows to halve the rate |
+| A fixed reserve on every replica | 5 GB of zeros at the start of any local cluster. Rejected by reasoning |
+| **36 bytes for each hold that this region buffers, up to 256 MiB** | Chosen. It costs 16 kB/s during a real outage, and nothing otherwise |
+
+A region cannot know what its peers buffer, so it assumes the same as its own. If they buffer more, the filling follows the writer again once the reserve is used. The reserve consists of ordinary spare segments, which recovery already checked and removed, so no format changed.
+
 ## Torn or corrupt
 
 These options were compared by reasoning, and only the last was built.

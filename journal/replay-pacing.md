@@ -53,7 +53,15 @@ The plan was to stage parcels on the replicas and order only their ranges, on th
 | Staged in synced writes of 256 KiB | 0.85, 0.92 | 3.14, 3.92 |
 | Staged in synced writes of 1 MiB | 0.71, 0.71 | 2.38, 2.56 |
 
-Staging saves no disk time, and leaves execution where it is. It could save part of the 0.8 ms that a commit grows by, but every reader of the log (repair, rejoin, scrub, backup, export) would need a second store. It was not built beyond this probe.
+Staging saves no disk time, and leaves execution where it is. It was then built all the same, in the commit "Stage replayed parcels outside the log", which the next one reverts: followers fetch chunks of about 700 kB over their own connections and sync them, and an entry names the ranges that a majority has. One run each on an idle machine, 3 x 7 replicas with 3 million buffered transfers per region, of whose drain about 3.3 s are the reconnect and hold-down:
+
+| Variant | Drain, s | Commit p50, p99, ms | Wait for execution p99, ms | Local p99 over baseline |
+|---|---|---|---|---|
+| Inside entries, zeros written during the drain | 13.4 | 1.48, 2.9 | 0.3 | 1.48-1.58 |
+| **Inside entries, zeros written before it** | 11.1 | 1.51, 3.2 | 0.7 | 1.65-1.91 |
+| Staged | 12.2 | 1.34, 3.1 | 1.2 | 1.56-1.65 |
+
+The runs also differed in their mirror settings, and the host took some CPU time from the second. The three are points on about one curve: staging lowers the median commit, and not the tail. It would give every reader of the log (repair, rejoin, backup, tamper detection) a second store, so parcels stay inside entries.
 
 ## Split rounds
 
@@ -88,8 +96,43 @@ With all of them, single runs of the reference scenario, its baseline and rejoin
 
 The median had learned the outage's latency, which background work raises. The last two rows also have exclusive halves of the cores and staggered snapshots. Merges were slowed afterwards, for the last column; that was not measured by itself.
 
+## The disk, not the CPU
+
+The first explanation of the remaining latency was CPU contention: 22 of 32 cores are busy at 700,000/s. A sweep of windows in one drain refuted it. Latency is at the client, and the rate is 700,000/s unless stated.
+
+| Window | Busy cores | Log sync p50, p99, ms | Local p50, p99, ms |
+|---|---|---|---|
+| No replay, and 8 cores hashing | 20 | 0.5, 1.1 | 2.5, 4.1 |
+| Replay | 21 | 0.9, 2.6 | 3.8, 7.9 |
+| Replay, with all 18 followers' executors stopped | 12 | 0.9, 3.2 | 3.9, 7.5 |
+| Another machine: 300,000/s | 16 | 0.8, 2.2 | 3.4, 6.6 |
+| There, 500,000/s | 19 | 0.9, 2.8 | 3.8, 7.9 |
+| There, 700,000/s | 21 | 1.0, 3.4 | 4.4, 9.9 |
+| There, 700,000/s without zero-filling | 21 | 0.9, 2.6 | 3.9, 7.8 |
+
+Latency follows the bytes that the one device takes. Three self-clocked leaders keep its single queue busy even without a replay, so every byte lengthens the rounds. A replica wrote about 81 bytes for each credit: 31 of log, 34 of zeros ahead of it, and 16 of index and results. The zeros are now written during the outage ([log-store.md](log-store.md#a-reserve-for-the-replay)).
+
+These gained nothing in the same sweep, at p99 values of 8.3 to 10.4 ms against 7.9 and 9.9 unchanged: HTTP threads on the commit cores only, `SCHED_IDLE` for bulk threads, a core for each leader's executor, 12 bulk cores, a seal every 60 ms, batches for spare followers every 3 or 30 ms, and three rounds in flight. Scheduler slices of 100 us gave 20 ms.
+
+Compiling the release as one unit (`lto = "fat"`, one codegen unit) cut a credit from about 500 to 350-410 ns and a release from 250 to 140 ns, on a busy machine. It also took the build from 80 to 387 s, for CPU time that does not limit the drain, so it is off.
+
+## The seconds after a drain
+
+A trace of every disk operation and background step gave, for each kind, the p99 of the requests that began during one and of the others. Only the mirrors stood out: 7.7 against 5.0 ms. They wrote bursts of 1 MiB at 25 MB/s, and the leader sent four chunks at a time to each holder, on the connection that carries consensus.
+
+| Mirror writes, one run each | p99 during a mirror step; otherwise, ms | Ratio after the drain |
+|---|---|---|
+| 25 MB/s, bursts of 1 MiB, four chunks in flight (a smaller ledger) | 7.7; 5.0 | 1.54-1.66 |
+| **8 MB/s, bursts of 128 KiB, one chunk** | 7.4; 5.1 | 1.28-1.37 |
+| 4 MB/s, bursts of 64 KiB, one chunk | 6.2; 5.1 | 1.28-1.33 |
+| 25 MB/s, direct writes, bursts of 128 KiB, one chunk | 5.6; 4.4 | 1.24-1.30 |
+
+Mirrors now use the background budget, 8 MiB/s. Half of that would double the time for which remote reads are stale after a drain. Direct writes were rejected because a read of an unmerged scan touches hundreds of pages.
+
+The pacer also gained a guard on the p99 itself, since a tenth of the requests says nothing about a tail that only one in fifty sees. It was not measured by itself.
+
 ## What limits it
 
 The roofline for 19.5 million transfers of 30.5 bytes is about 5 s: 1.3 s to reconnect and for the last round trip, and then the largest of 0.8 s on each link, 2.6 s for 4.2 GB of log at 1.6 GB/s, and 3.4 s of CPU on 32 cores. The drain's real cost is 150 core-seconds in executors and 50 in other threads, at 0.55 us for each credit or release, because 21 replicas share the caches and the memory bus. In an executor, account lookups take 29%, SHA-256 16% and decoding 13%.
 
-Live traffic already takes 12 cores, mostly in wake-ups. At 860,000/s the machine has 22 busy cores, a commit takes 2.0 ms instead of 1.1, and the p99 more than doubles. So 15 s is within reach of the hardware, but not within twice a p99 of 4 ms: the calmer the baseline, the slower the pacer must drain. Untried: hashing several leaves at once, storing each hold's row number, and zero-filling the log during the outage.
+That roofline leaves the device no time for local commits. With log and index, 21 replicas write 6.4 GB during the drain, which is 4 s of the device. A drain of 15 s gives it 29% of the device's time, and a commit then takes about 1.4 times as long at the median and more in the tail. So 15 s is within reach of the hardware, but not within 1.5 times a p99 of 4 ms: the calmer the baseline, the slower the pacer must drain. What is left to remove is the index entry of each credit (13 bytes, which could be written after the drain at the cost of memory) and the copies on the three spare followers. Neither was built.
