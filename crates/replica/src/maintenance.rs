@@ -162,7 +162,7 @@ impl Actor for Maintenance {
         let cost = self.step_indexes()? + self.step_snapshot()?;
         let delay_us = match cost + self.step_discard(cost)? {
             0 => self.step_scrub(start_us)?,
-            // Memtables would otherwise accumulate without bound.
+            // Memtables or runs would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
             byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
         };

@@ -47,6 +47,9 @@ const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 const BACKLOG_FLUSH_COUNT: usize = 3;
 /// With this many runs, each of which a lookup probes, a merge is urgent.
 const URGENT_RUN_COUNT: usize = 48;
+/// [`Index::is_backlogged`] holds from this multiple of `merge_fanout` runs. An index whose merges
+/// are complete has fewer than `merge_fanout` in each tier, and never this many tiers.
+const BACKLOG_RUN_FACTOR: usize = 10;
 /// [`Index::is_full`] holds from this many pending flushes.
 const FULL_FLUSH_COUNT: usize = 16;
 
@@ -214,10 +217,12 @@ impl Index {
             || self.shared.version.load().runs.len() >= URGENT_RUN_COUNT
     }
 
-    /// Returns whether memtables are accumulating. Memory is bounded only if the caller then stops
-    /// pacing the maintainer or slows its inserts.
+    /// Returns whether memtables or runs are accumulating. Memory and the time of a lookup are
+    /// bounded only if the caller then stops pacing the maintainer or slows its inserts.
     pub fn is_backlogged(&self) -> bool {
-        self.shared.ingest.lock().pending_flushes.len() >= BACKLOG_FLUSH_COUNT
+        let Shared { ingest, version, options, .. } = &*self.shared;
+        ingest.lock().pending_flushes.len() >= BACKLOG_FLUSH_COUNT
+            || version.load().runs.len() >= BACKLOG_RUN_FACTOR * options.merge_fanout
     }
 
     /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.

@@ -156,6 +156,23 @@ fn backlog_is_reported_until_maintenance() {
 }
 
 #[test]
+fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
+    let disk = MemoryDisk::new();
+    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let maintainer = index.get_maintainer();
+    for height in 1..=200 {
+        index.insert(height, &generate_pairs(height));
+        index.request_flush(height);
+        while index.get_durable_height() < height || index.is_backlogged() {
+            maintainer.run_step().unwrap();
+        }
+    }
+    let file_count = disk.list().unwrap().len();
+    assert!(file_count < 12 * OPTIONS.merge_fanout, "{file_count}");
+    check_contents(&index, 200).unwrap();
+}
+
+#[test]
 fn invalid_options_are_rejected() {
     let options = IndexOptions { merge_fanout: 1, ..OPTIONS };
     let error = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap_err();
