@@ -214,8 +214,12 @@ impl Process<'_> {
 
 /// Returns the runtime of the HTTP API.
 fn create_runtime(config: &ServerConfig) -> io::Result<Runtime> {
+    /// A batch occupies a thread, and the allocator keeps several MiB for each thread. Tokio's
+    /// default of 512 lets an overload take gigabytes.
+    const MAX_BLOCKING_THREADS: usize = 64;
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.get_worker_threads())
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_name("network")
         .enable_all()
         .build()
