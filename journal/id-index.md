@@ -40,3 +40,18 @@ At first the first insert allocated its memtable itself, and the longest insert 
 - The default cache of 128 MiB covers about 90 million entries. Beyond that, each run whose filter is not cached costs a lookup one 4 KiB read, about 2.3 us from the page cache.
 - Skewed keys stay exact but become slow, because a lookup scans its partition. Keys that clients can influence need a keyed hash.
 - Nothing was measured above 14 million entries.
+
+## Merges that starved
+
+Peak memory was 533 to 544 MiB after 5 million transfers and 774 to 906 MiB after 50 million, so one replica was run at 400,000 transfers/s for as long as it lasted, on a busy machine. Flushes and snapshots used the whole background budget, and no merge ever ran.
+
+| Rule | Runs | At what history the rate fell | Peak memory |
+|---|---|---|---|
+| Merges are always paced | 383 | 90 million, where the filter cache is full | 2.7 GiB, rising |
+| Unpaced from 80 runs in all | 77-85 | 115 million | 2.3 GiB |
+| The same, and at most 64 threads for batches | 78-80 | 110 million | 1.25 GiB |
+| **Unpaced from 64 flushed or 16 merged runs of one size**, with that limit | 25-90 | Not by 180 million, apart from a minute in which the machine was overloaded | 1.34 GiB, level from 80 million |
+
+A limit on all runs was the wrong first guess: small merges go first, so they kept the count just under it, and over 50 merged runs accumulated. Each one beyond the filter cache costs every lookup a read of 4 KiB. The memory was not the index's: once lookups were slow, every waiting batch had a thread, and the allocator keeps several MiB for each.
+
+Beyond 89 million keys, a lookup still reads one page for each run that the cache does not hold. That is a few microseconds each, and lowers the batched throughput of a long history by an amount that was not measured.

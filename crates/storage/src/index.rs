@@ -47,9 +47,11 @@ const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 const BACKLOG_FLUSH_COUNT: usize = 3;
 /// With this many runs, each of which a lookup probes, a merge is urgent.
 const URGENT_RUN_COUNT: usize = 48;
-/// [`Index::is_backlogged`] holds from this multiple of `merge_fanout` runs. An index whose merges
-/// are complete has fewer than `merge_fanout` in each tier, and never this many tiers.
-const BACKLOG_RUN_FACTOR: usize = 10;
+/// [`Index::is_backlogged`] also holds from this multiple of `merge_fanout` runs in one tier. An
+/// outage and its replay leave many flushed runs. Merged ones may be too large for the filter
+/// cache, and then cost every lookup a read.
+const BACKLOG_FLUSHED_RUN_FACTOR: usize = 8;
+const BACKLOG_MERGED_RUN_FACTOR: usize = 2;
 /// [`Index::is_full`] holds from this many pending flushes.
 const FULL_FLUSH_COUNT: usize = 16;
 
@@ -221,8 +223,13 @@ impl Index {
     /// bounded only if the caller then stops pacing the maintainer or slows its inserts.
     pub fn is_backlogged(&self) -> bool {
         let Shared { ingest, version, options, .. } = &*self.shared;
-        ingest.lock().pending_flushes.len() >= BACKLOG_FLUSH_COUNT
-            || version.load().runs.len() >= BACKLOG_RUN_FACTOR * options.merge_fanout
+        let flush_count = ingest.lock().pending_flushes.len();
+        flush_count >= BACKLOG_FLUSH_COUNT
+            || version.load().list_tiers(options).any(|(tier, runs)| {
+                let factor =
+                    if tier <= 1 { BACKLOG_FLUSHED_RUN_FACTOR } else { BACKLOG_MERGED_RUN_FACTOR };
+                runs.len() >= factor * options.merge_fanout
+            })
     }
 
     /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.

@@ -94,20 +94,11 @@ impl IndexMaintainer {
         if let Some(flush) = self.shared.ingest.lock().pending_flushes.front() {
             return Some((Priority::Flush, Input::Flush(flush.clone())));
         }
-        let fanout = self.shared.options.merge_fanout;
-        let version = self.shared.version.load();
-        let mut tiers =
-            version.runs.chunk_by(|a, b| self.get_tier(&a.run) == self.get_tier(&b.run));
-        let runs = tiers.find_map(|tier| tier.get(..fanout))?;
-        let priority = Priority::Merge { tier: self.get_tier(&runs[0].run) };
+        let (options, version) = (&self.shared.options, self.shared.version.load());
+        let (tier, runs) = (version.list_tiers(options))
+            .find_map(|(tier, runs)| Some((tier, runs.get(..options.merge_fanout)?)))?;
+        let priority = Priority::Merge { tier };
         Some((priority, Input::Runs(runs.iter().map(|cached| cached.run.clone()).collect())))
-    }
-
-    /// Tier 1 starts at half a memtable, so that nearly full memtables share a tier.
-    fn get_tier(&self, run: &Run) -> u32 {
-        let options = &self.shared.options;
-        let relative_size = run.pair_count / options.memtable_entries.div_ceil(2) as u64;
-        relative_size.checked_ilog(options.merge_fanout as u64).map_or(0, |tier| tier + 1)
     }
 
     fn start_job(&self, jobs: &mut Jobs, input: Input) -> io::Result<Job> {

@@ -7,10 +7,10 @@
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use super::PAGE_SIZE;
 use super::filter_page::{FilterPage, PARTITIONS_PER_PAGE, Probe, get_partition};
 use super::memtable::Memtable;
 use super::run::Run;
+use super::{IndexOptions, PAGE_SIZE};
 
 #[derive(Clone, Default)]
 pub(super) struct Version {
@@ -46,6 +46,18 @@ impl Version {
             }
         }
         Ok(())
+    }
+
+    /// Groups the runs by size, smallest first. Tier 1 starts at half a memtable, so that nearly
+    /// full memtables share a tier.
+    pub fn list_tiers(&self, options: &IndexOptions) -> impl Iterator<Item = (u32, &[CachedRun])> {
+        let (unit, fanout) = (options.memtable_entries.div_ceil(2), options.merge_fanout);
+        let get_tier = move |cached: &CachedRun| {
+            let relative_size = cached.run.pair_count / unit as u64;
+            relative_size.checked_ilog(fanout as u64).map_or(0, |tier| tier + 1)
+        };
+        (self.runs.chunk_by(move |a, b| get_tier(a) == get_tier(b)))
+            .map(move |runs| (get_tier(&runs[0]), runs))
     }
 
     /// Divides `cache_bytes` among `runs`, and keeps the pages that this version has loaded.

@@ -168,7 +168,7 @@ fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
         }
     }
     let file_count = disk.list().unwrap().len();
-    assert!(file_count < 12 * OPTIONS.merge_fanout, "{file_count}");
+    assert!(file_count < 20 * OPTIONS.merge_fanout, "{file_count}");
     check_contents(&index, 200).unwrap();
 }
 
