@@ -46,3 +46,18 @@ The budget, made before any code, was 2.1 GB. These are the sizes on a mirror ho
 | Mirror | 400 | 80 |
 
 One id per funded account would have cost 18 million x 41 bytes, or 740 MB per replica, which is why a bulk issuance shares one id.
+
+## Against the tuned version
+
+This commit and "Document the log reserve and the mirror's budget", alternately on one 32-core machine, with new seeds. The host withheld CPU time in several runs. No run had a violation.
+
+| Measure | Baseline | Tuned |
+|---|---|---|
+| Drain time, s | 55.0, 55.6, 85.5 | 21.1, 19.5, 39.6 |
+| Baseline local p99, ms | 37.0, 17.5, 26.3 | 5.6, 3.6, 4.0 |
+| Local p99 in the drain, ms | 84.4, 27.7, 24.7 | 8.7, 6.2, 13.0 |
+| Cores withheld in the drain | 7.5, 0.4, 3.3 | 0.7, 0.0, 4.2 |
+| Peak memory, GiB | 1.72, 1.81, 1.78 | 1.47, 1.49, 1.48 |
+| Restart, s | 4.9, 4.9, 14.6 | 1.3, 1.1, 1.2 |
+| WAN bytes per transfer | 44, 45, 56 | 33, 33, 35 |
+| Disk, GB | 28.9, 29.4, 29.6 | 33.1, 33.1, 33.2 |

@@ -131,6 +131,14 @@ Mirrors now use the background budget, 8 MiB/s. Half of that would double the ti
 
 The pacer also gained a guard on the p99 itself, since a tenth of the requests says nothing about a tail that only one in fifty sees. It was not measured by itself.
 
+## Runs that miss the ratio
+
+Of the reference runs with these changes, two met every required figure, and five missed a ratio. One of those had a host that withheld six cores, for exactly the slow seconds. Another (drain 22.1 s, ratios of 2.2 in the outage and 3.1 in the drain) had stalls of 25 to 40 ms in all regions at once, and no record of withheld time by phase. Three consecutive runs on one machine lost no CPU time, and had an outage p99 of 8.6 to 8.8 ms at an unchanged median, against 4.4 ms in the best run.
+
+The cause is not established. A tail with an unchanged median, in all regions, suggests stalls of the host's storage. The candidates in the product are a log reserve that is still being filled when a fast backlog ends, and snapshots at 8 MiB/s on each of 21 replicas. The pacer does not answer rare long stalls, by design.
+
+Before these changes, the 100 Mbit/s scenario once had a ratio of 4.35 with the same stalls, and the leader-kill scenario 2.23 after its drain.
+
 ## What limits it
 
 The roofline for 19.5 million transfers of 30.5 bytes is about 5 s: 1.3 s to reconnect and for the last round trip, and then the largest of 0.8 s on each link, 2.6 s for 4.2 GB of log at 1.6 GB/s, and 3.4 s of CPU on 32 cores. The drain's real cost is 150 core-seconds in executors and 50 in other threads, at 0.55 us for each credit or release, because 21 replicas share the caches and the memory bus. In an executor, account lookups take 29%, SHA-256 16% and decoding 13%.
