@@ -19,14 +19,14 @@ const SLICE_SECONDS: f64 = 0.0025;
 /// When rounds are too rare to carry the floor rate in such slices, the bucket fills up to this.
 const MAX_FLOOR_SLICE_WEIGHT: f64 = 4096.0;
 /// A local request is slow above this percentage of the normal p99.
-const SLOW_PERCENT: u64 = 125;
+const SLOW_PERCENT: u64 = 112;
 /// The share of local requests that may be slow during a replay.
 const TARGET_SLOW_SHARE: f64 = 0.1;
 /// The relative change of the rate after a period without a slow request, and its lower limit.
 const MAX_INCREASE: f64 = 0.05;
 const MAX_DECREASE: f64 = 0.1;
 /// The replay's p99 must stay below this percentage of the normal one.
-const TAIL_PERCENT: u64 = 185;
+const TAIL_PERCENT: u64 = 165;
 const MAX_TAIL_SHARE: f64 = 0.01;
 /// A period counts with at most this share, so that one stall does not lower the rate.
 const MAX_PERIOD_TAIL_SHARE: f64 = 0.05;
@@ -189,8 +189,8 @@ mod tests {
 
     #[test]
     fn rate_converges_where_a_tenth_of_requests_are_slow() {
-        // The normal p99 is 1,990 us. A delay of 587 us moves the p90 to 125% of that.
-        let delivered = run_replay(false, |rate| 497 + (rate / 10_000.0) as u64);
+        // The normal p99 is 1,990 us. A delay of 328 us moves the p90 to 112% of that.
+        let delivered = run_replay(false, |rate| 238 + (rate / 10_000.0) as u64);
         assert!((800_000.0..1_000_000.0).contains(&delivered), "{delivered}");
     }
 
@@ -206,8 +206,8 @@ mod tests {
 
     #[test]
     fn latencies_under_bulk_work_are_not_learned_as_normal() {
-        // A delay of 4,350 us moves the p90 to 125% of `INITIAL_P99_US`.
-        let delivered = run_replay(true, |rate| 4250 + (rate / 10_000.0) as u64);
+        // A delay of 3,700 us moves the p90 to 112% of `INITIAL_P99_US`.
+        let delivered = run_replay(true, |rate| 3600 + (rate / 10_000.0) as u64);
         assert!((900_000.0..1_100_000.0).contains(&delivered), "{delivered}");
     }
 
