@@ -133,9 +133,11 @@ The pacer also gained a guard on the p99 itself, since a tenth of the requests s
 
 ## Runs that miss the ratio
 
-Of the reference runs with these changes, two met every required figure, and five missed a ratio. One of those had a host that withheld six cores, for exactly the slow seconds. Another (drain 22.1 s, ratios of 2.2 in the outage and 3.1 in the drain) had stalls of 25 to 40 ms in all regions at once, and no record of withheld time by phase. Three consecutive runs on one machine lost no CPU time, and had an outage p99 of 8.6 to 8.8 ms at an unchanged median, against 4.4 ms in the best run.
+Of the reference runs with these changes, two met every required figure, and six missed a ratio. One of those had a host that withheld six cores, for exactly the slow seconds. Another (drain 22.1 s, ratios of 2.2 in the outage and 3.1 in the drain) had stalls of 25 to 40 ms in all regions at once, and no record of withheld time by phase. Three consecutive runs on one machine lost no CPU time, and had an outage p99 of 8.6 to 8.8 ms at an unchanged median, against 4.4 ms in the best run.
 
-The cause is not established. A tail with an unchanged median, in all regions, suggests stalls of the host's storage. The candidates in the product are a log reserve that is still being filled when a fast backlog ends, and snapshots at 8 MiB/s on each of 21 replicas. The pacer does not answer rare long stalls, by design.
+The cause is not established. A tail with an unchanged median, in all regions, suggests stalls of the host's storage. The pacer does not answer rare long stalls, by design. One guess was a log reserve that is still being filled when a fast backlog ends. In the one run that recorded the write rate, it was complete a second after the backlog, and the outage ratio was 1.36.
+
+That run's drain had a steady p99 of 7 to 9 ms against a baseline of 4.2, with no host contention, so the pacer's limits were too high for that machine. They went from 125% and 185% of the normal p99 to 112% and 165%. The one run with those values had a contended host and was ended at a time limit, so their effect is unmeasured.
 
 Before these changes, the 100 Mbit/s scenario once had a ratio of 4.35 with the same stalls, and the leader-kill scenario 2.23 after its drain.
 
