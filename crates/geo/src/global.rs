@@ -10,6 +10,7 @@
 
 mod divergence;
 mod log;
+mod time;
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,6 +25,7 @@ use zledger_types::{
 
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
+use self::time::compute_checkpoint_time;
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
 use crate::message::{Content, LogSummary};
@@ -265,13 +267,15 @@ impl<S: GatewayStore> GlobalMember<S> {
         if !is_due {
             return;
         }
+        let cut = self.log.merge_cut(cut);
+        let Some(time_ms) = compute_checkpoint_time(&cut, now.unix_ms) else { return };
         self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
-        let Some(cut) = self.log.select_mergeable(self.log.merge_cut(cut)) else { return };
+        let Some(cut) = self.log.select_mergeable(cut) else { return };
         if let Err(error) = cut.reconcile() {
             tracing::error!(%error, "skipped a checkpoint");
             return;
         }
-        self.consensus.propose(CheckpointProposal { time_ms: now.unix_ms, cut }.encode().into());
+        self.consensus.propose(CheckpointProposal { time_ms, cut }.encode().into());
     }
 
     /// Tells consensus about lost regions. Returns whether this region should campaign at once: a

@@ -41,6 +41,13 @@ pub(crate) struct Chain {
     pub accounts_height: u64,
 }
 
+impl Chain {
+    /// Returns the time that the rules see, which has no epoch.
+    pub fn get_unix_ms(&self) -> u64 {
+        zledger_types::get_unix_ms(self.time_ms)
+    }
+}
+
 /// Everything that executing one block produced.
 #[derive(Debug)]
 pub struct Execution {
@@ -171,7 +178,7 @@ impl Ledger {
             {
                 return self.hold(transfer, outbox);
             }
-            Request::Transfer(transfer) => books.settle(transfer, self.chain.time_ms),
+            Request::Transfer(transfer) => books.settle(transfer, self.chain.get_unix_ms()),
             Request::OpenAccount(id, _) if id.region() != self.relations.region => {
                 Err(Reason::AccountNotFound)
             }
@@ -192,7 +199,7 @@ impl Ledger {
             genesis: &self.genesis,
             region: self.relations.region,
             height: self.height() + 1,
-            time_ms: self.chain.time_ms,
+            time_ms: self.chain.get_unix_ms(),
         };
         // Either step can reject the command, and only the second changes the state itself.
         let administration = self.relations.administration.apply(context, request)?;
@@ -207,9 +214,9 @@ impl Ledger {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
         Ok(match self.books.hold(transfer) {
-            Ok(()) => {
-                Outcome::Held { sequence: channel.send(transfer, self.chain.time_ms, outbox)? }
-            }
+            Ok(()) => Outcome::Held {
+                sequence: channel.send(transfer, self.chain.get_unix_ms(), outbox)?,
+            },
             Err(reason) => Outcome::Rejected(reason),
         })
     }
@@ -222,8 +229,9 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (books, relations) = (&mut self.books, &mut self.relations);
         let result = match command {
-            Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer))
-                .map(|channel| channel.deliver_holds(parcel, self.chain.time_ms, books, outbox)),
+            Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer)).map(|channel| {
+                channel.deliver_holds(parcel, self.chain.get_unix_ms(), books, outbox)
+            }),
             Command::DeliverOutcomes(peer, parcel) => (relations.get_channel(*peer))
                 .map(|channel| channel.deliver_outcomes(parcel, books, outbox)),
             Command::Control(control) => (relations.apply(&self.genesis, control, checkpoints))

@@ -218,7 +218,7 @@ fn add_external_flows(side: &ChannelSummary, books: &mut Reconciliation) {
 /// What the global leader proposes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointProposal {
-    /// The global leader's Unix time.
+    /// A [`LedgerTime`](crate::LedgerTime) that a majority of the heads in `cut` supports.
     pub time_ms: u64,
     /// A consistent cut.
     pub cut: Cut,
@@ -250,7 +250,7 @@ pub struct Checkpoint {
     pub term: u64,
     /// The hash of the previous checkpoint, or the ledger id.
     pub previous: Hash,
-    /// Unix time, which never decreases along the chain.
+    /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
     pub time_ms: u64,
     /// Each region's highest head so far.
     pub cut: Cut,

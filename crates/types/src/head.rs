@@ -30,7 +30,7 @@ pub struct Head {
     pub region: RegionId,
     /// The tree of block headers.
     pub blocks: TreeHead,
-    /// The time of the last block.
+    /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
     pub time_ms: u64,
     /// The latest sealed height, up to this one, by which an account had changed. Heads that
     /// agree on it have the same accounts.

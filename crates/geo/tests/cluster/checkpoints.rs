@@ -127,3 +127,15 @@ fn region_catches_up_after_four_hours() {
     println!("caught up in {elapsed_ms} ms");
     assert!(elapsed_ms < 30_000);
 }
+
+#[test]
+fn wrong_time_of_one_region_does_not_reach_the_checkpoints() {
+    for (region, offset_ms) in (0..3).flat_map(|it| [(it, 86_400_000), (it, -86_400_000)]) {
+        let mut cluster = Cluster::start();
+        cluster.clock_offsets_ms[region] = offset_ms;
+        cluster.run_with_load(6000);
+        let checkpoint = cluster.regions[0].view.global.latest_checkpoint.as_ref().unwrap();
+        let lead_ms = checkpoint.time_ms as i64 - cluster.get_now().unix_ms as i64;
+        assert!((-3000..=1000).contains(&lead_ms), "region {region}: {lead_ms} ms ahead");
+    }
+}

@@ -31,6 +31,8 @@ pub struct Cluster {
     pub step_ms: u64,
     /// The routed payloads that arrived, with their origin and destination.
     pub routed: Vec<(usize, usize, Bytes)>,
+    /// How far each region's wall clock is ahead.
+    pub clock_offsets_ms: Vec<i64>,
     checker: Checker,
     time_ms: u64,
 }
@@ -55,6 +57,7 @@ impl Cluster {
             random: Random::seed_from_u64(seed),
             step_ms: 5,
             routed: Vec::new(),
+            clock_offsets_ms: vec![0; region_count],
             checker: Checker::new(genesis.clone()),
             time_ms: 0,
         }
@@ -122,6 +125,8 @@ impl Cluster {
             self.regions[index].handle_event(now, RegionId(peer as u8), &event);
         }
         for index in 0..self.regions.len() {
+            let unix_ms = now.unix_ms.saturating_add_signed(self.clock_offsets_ms[index]);
+            let now = Now { unix_ms, ..now };
             if let Some(execution) = self.regions[index].commit_block(now) {
                 self.checker.check_block(&self.regions[index], &execution);
             }
