@@ -1,6 +1,6 @@
 //! `zledger server`: runs, checks, formats or attests one replica.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 use zledger_config::ServerConfig;
-use zledger_server::{DiskOrigin, Exit};
+use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Check the configuration, keys, certificate and file modes, and exit
     #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
     check: bool,
+    /// Allow the replica to start again after its disk failed a write or a sync, and exit
+    #[arg(long, conflicts_with_all = ["format", "attest_disk", "check"])]
+    clear_disk_failure: bool,
     /// The format of the log on standard error. ZLEDGER_LOG sets its level
     #[arg(long, value_enum, default_value = "text")]
     log_format: LogFormat,
@@ -51,8 +54,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(reason) = arguments.attest_disk {
         return zledger_server::attest_disk(&config, &reason);
     }
+    if arguments.clear_disk_failure {
+        return zledger_server::clear_disk_failure(&config);
+    }
     config.check_files(&arguments.config)?;
     if arguments.check {
+        zledger_server::check_disk_failure(&config)?;
         return zledger_server::load_identity(&config).map(drop);
     }
     match arguments.format {
@@ -62,12 +69,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => {
             install_logger(arguments.log_format);
-            let result = run_replica(&config);
-            if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
-                tracing::error!(error = format!("{error:#}"), "the replica stopped");
-                std::process::exit(1);
+            let Err(error) = run_replica(&config) else { return Ok(()) };
+            match arguments.log_format {
+                LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+                LogFormat::Json => {
+                    tracing::error!(error = format!("{error:#}"), "the replica stopped")
+                }
             }
-            result
+            let is_disk_failure = error.is::<DiskFailure>();
+            std::process::exit(if is_disk_failure { DISK_FAILURE_EXIT_CODE.into() } else { 1 })
         }
     }
 }

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 use zledger_types::LinkSettings;
 
+use crate::address::{is_family_compatible, is_routable};
 use crate::cluster_file::{ClusterFile, RegionEntry, ReplicaEntry};
 use crate::error::{ConfigError, PathContext};
 use crate::files::{Access, create_directory, read_file, write_file};
@@ -95,7 +96,7 @@ impl Deployment {
         self.link.validate().map_err(|error| format!("link.{error}"))?;
         let mut addresses = BTreeSet::new();
         for &host in self.regions.iter().flat_map(|region| &region.hosts) {
-            if host.ip().is_unspecified() || !(1..u16::MAX).contains(&host.port()) {
+            if !is_routable(host) || !(1..u16::MAX).contains(&host.port()) {
                 return Err(format!(
                     "host is {host}, expected a routable address and a port from 1 to 65534"
                 ));
@@ -104,6 +105,25 @@ impl Deployment {
                 if !addresses.insert(address) {
                     return Err(format!(
                         "two replicas use {address}; each needs its listed port and the next"
+                    ));
+                }
+            }
+        }
+        self.validate_address_families()
+    }
+
+    /// A replica sends to other regions from the socket on which it listens.
+    fn validate_address_families(&self) -> Result<(), String> {
+        for region in &self.regions {
+            let other_regions = self.regions.iter().filter(|other| other.name != region.name);
+            let remote_hosts = other_regions.flat_map(|other| &other.hosts);
+            for host in &region.hosts {
+                let local = self.listen_address.unwrap_or(host.ip());
+                let mut targets = remote_hosts.clone().chain([host]);
+                if let Some(target) = targets.find(|it| !is_family_compatible(local, it.ip())) {
+                    return Err(format!(
+                        "host {host} listens on {local}, and so cannot use the address {target}; \
+                         use one address family, or listen_address = \"::\" on hosts that have both"
                     ));
                 }
             }

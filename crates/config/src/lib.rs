@@ -4,6 +4,7 @@
 //! of each end is a DNS name in its certificate: see [`identify_client`] and [`identify_replica`].
 //! A replica reads a [`ServerConfig`]; a client reads a [`ClusterFile`].
 
+mod address;
 mod authority;
 mod cluster_file;
 mod deployment;

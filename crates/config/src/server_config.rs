@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use zledger_types::{Endpoints, Genesis, LinkSettings, MemberChangeError, SigningKey};
 
+use crate::address::is_family_compatible;
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
 use crate::files::{Access, check_access, read_file, resolve_paths, write_file};
@@ -214,7 +215,22 @@ impl ServerConfig {
                 return Err(format!("region {:?} is configured twice", remote.name));
             }
         }
-        Ok(())
+        self.validate_address_families()
+    }
+
+    /// Other regions are dialled from the socket at `wan_address`.
+    fn validate_address_families(&self) -> Result<(), String> {
+        let advertised = self.advertise.iter().filter_map(|it| it.wan_address.parse().ok());
+        let remote = self.remote_regions.iter().flat_map(|region| &region.wan_addresses).copied();
+        let local = self.wan_address;
+        match remote.chain(advertised).find(|it| !is_family_compatible(local.ip(), it.ip())) {
+            Some(address) => Err(format!(
+                "wan_address is {local}, which cannot use the address {address}; use one address \
+                 family, or [::]:{} on a host that has both",
+                local.port()
+            )),
+            None => Ok(()),
+        }
     }
 
     fn check_membership(&self, genesis: &Genesis) -> Result<(), String> {

@@ -290,6 +290,11 @@ fn invalid_server_config_names_the_file_and_the_cause() {
         ("replica = 0", "replica = 0\nelection_timeout_ms = 1", "election_timeout_ms is 1"),
         ("replica = 0", "replica = 0\nreplicas = 3", "unknown field `replicas`"),
         ("/run/zledger", "data/run", "is inside data_directory"),
+        (
+            "replica = 0",
+            "replica = 0\nremote_regions = [{ name = 'fra', bandwidth_mbit = 1, wan_addresses = ['[::1]:1'] }]",
+            "cannot use the address [::1]:1",
+        ),
     ];
     for (old, new, expected) in cases {
         let path = write_server_config(directory.path(), &SERVER_TOML.replace(old, new));

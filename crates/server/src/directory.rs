@@ -10,15 +10,17 @@ use zledger_config::{Access, ServerConfig, create_directory};
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, FileSystemDisk};
 
-use crate::load_identity;
+use crate::{disk_failure, load_identity};
 
 /// Prepares the empty data directory of `config`, and creates it if it is missing.
 pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Result<()> {
     let (_, signer) = load_identity(config)?;
     let directory = &config.data_directory;
     create_directory(directory, Access::Public).context("cannot create data_directory")?;
-    zledger_replica::format_directory(&open_disk(config)?, &signer, origin, rand::random())
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(directory)?);
+    zledger_replica::format_directory(&disk, &signer, origin, rand::random())
         .with_context(|| format!("cannot format {directory:?}"))?;
+    disk_failure::remove_records(config)?;
     restrict_directory(directory)
 }
 
@@ -31,6 +33,9 @@ pub(crate) fn restrict_directory(directory: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Opens the data directory of a replica that is to run. A failure of the disk ends the process.
 pub(crate) fn open_disk(config: &ServerConfig) -> anyhow::Result<Arc<dyn Disk>> {
-    Ok(Arc::new(FileSystemDisk::new(&config.data_directory)?))
+    disk_failure::check_disk_failure(config)?;
+    let disk = FileSystemDisk::new(&config.data_directory)?;
+    Ok(Arc::new(disk.with_failure_handler(disk_failure::create_failure_handler(config))))
 }

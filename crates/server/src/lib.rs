@@ -7,6 +7,7 @@
 mod attestation;
 mod backend;
 mod directory;
+mod disk_failure;
 mod host;
 mod identity;
 mod marker;
@@ -23,6 +24,9 @@ mod wan;
 pub use attestation::attest_disk;
 pub use backend::ServiceBackend;
 pub use directory::format_directory;
+pub use disk_failure::{
+    DISK_FAILURE_EXIT_CODE, DiskFailure, check_disk_failure, clear_disk_failure,
+};
 pub use host::HostMonitor;
 pub use identity::load_identity;
 pub use marker::get_marker_path;

@@ -44,7 +44,8 @@ pub enum Exit {
 }
 
 /// Runs the replica of `config` until a signal or a failure. A failure from which no restart
-/// recovers, such as a failed sync, is an error.
+/// recovers is an error. A failed write or sync ends the process at once, and later calls return a
+/// [`DiskFailure`](crate::DiskFailure).
 pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     let (genesis, signer) = load_identity(config)?;
     // A missing directory then gets the same instructions as an empty one.

@@ -1,5 +1,6 @@
 //! The parameters of a local cluster.
 
+use std::ffi::OsString;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -16,6 +17,8 @@ pub struct ClusterOptions {
     pub directory: PathBuf,
     /// The `zledger` binary that runs the replicas.
     pub binary: PathBuf,
+    /// Further environment variables of every replica process.
+    pub environment: Vec<(OsString, OsString)>,
     /// The regions, replicas and banks. It must equal that of a resumed cluster.
     pub topology: Topology,
     /// The links whose conditions differ from [`get_default_link_conditions`].
@@ -49,6 +52,7 @@ impl ClusterOptions {
         Self {
             directory: directory.into(),
             binary: binary.into(),
+            environment: Vec::new(),
             topology,
             links: Vec::new(),
             base_port: None,

@@ -5,6 +5,7 @@
 //! an abort and SIGKILL. Both use SIGKILL, which also ends a paused process.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -19,7 +20,7 @@ use crate::control::ReplicaAction;
 use crate::directory::ReplicaPaths;
 use crate::disk;
 use crate::log_tail::read_log_tail;
-use crate::options::ReplicaName;
+use crate::options::{ClusterOptions, ReplicaName};
 use crate::status::{ProcessState, ReplicaExit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -29,6 +30,7 @@ const MAX_RECORDED_EXITS: usize = 16;
 pub(crate) struct ReplicaProcess {
     name: ReplicaName,
     binary: PathBuf,
+    environment: Vec<(OsString, OsString)>,
     paths: ReplicaPaths,
     /// Present exactly in the states `Running` and `Paused`.
     child: Option<ChildProcess>,
@@ -47,10 +49,11 @@ pub(crate) struct Observation {
 
 impl ReplicaProcess {
     /// Returns a replica that has no process yet.
-    pub(crate) fn new(name: ReplicaName, binary: PathBuf, paths: ReplicaPaths) -> Self {
+    pub(crate) fn new(name: ReplicaName, options: &ClusterOptions, paths: ReplicaPaths) -> Self {
         Self {
             name,
-            binary,
+            binary: options.binary.clone(),
+            environment: options.environment.clone(),
             paths,
             child: None,
             state: ProcessState::Killed,
@@ -214,6 +217,7 @@ impl ReplicaProcess {
             .with_context(|| format!("cannot open {}", self.paths.log.display()))?;
         let mut command = Command::new(&self.binary);
         command.arg("server").arg("--config").arg(&self.paths.config).args(extra_arguments);
+        command.envs(self.environment.iter().cloned());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // In a process group of its own, the replica does not receive the terminal's Ctrl-C.
         command.process_group(0);

@@ -157,11 +157,8 @@ impl Supervisor {
             writer.write_config(&name).await?;
             let api_address =
                 ports.get_api_address(topology.find_region(&name.region)?, name.index);
-            let process = ReplicaProcess::new(
-                name.clone(),
-                options.binary.clone(),
-                ReplicaPaths::new(root, &name),
-            );
+            let process =
+                ReplicaProcess::new(name.clone(), options, ReplicaPaths::new(root, &name));
             replicas.push(Replica { name, api_address, process: Mutex::new(process) });
         }
         let operator = get_client_credential(root, "operator");

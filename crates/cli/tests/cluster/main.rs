@@ -32,5 +32,6 @@ mod replica_faults;
 mod rolling_restart;
 mod storage_faults;
 mod support;
+mod sync;
 mod tampering;
 mod walk_through;

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use super::direct::DirectWriter;
 use super::{Disk, File, validate_name};
@@ -15,6 +15,42 @@ pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds the lock.
     directory: fs::File,
+    failure_handler: FailureHandler,
+}
+
+/// Is called with each error that shows that the device or the file system no longer stores data.
+#[derive(Clone)]
+struct FailureHandler(Arc<dyn Fn(&io::Error) + Send + Sync>);
+
+impl fmt::Debug for FailureHandler {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("FailureHandler")
+    }
+}
+
+impl FailureHandler {
+    /// Adds context to the error of a modifying `operation`, and reports it if the disk caused it.
+    fn check_result<T>(
+        &self,
+        operation: &str,
+        path: &Path,
+        result: io::Result<T>,
+    ) -> io::Result<T> {
+        use rustix::io::Errno;
+
+        result.map_err(|error| {
+            let is_disk_failure = match Errno::from_io_error(&error) {
+                Some(Errno::IO | Errno::ROFS | Errno::UCLEAN) => true,
+                Some(Errno::NOSPC | Errno::DQUOT) => false,
+                _ => operation == "sync",
+            };
+            let error = add_context(operation, path)(error);
+            if is_disk_failure {
+                (self.0)(&error);
+            }
+            error
+        })
+    }
 }
 
 impl FileSystemDisk {
@@ -23,13 +59,25 @@ impl FileSystemDisk {
         let path = path.into();
         let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self { path, directory }),
+            Ok(()) => {
+                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
+            }
             Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
                 Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
             }
         }
+    }
+
+    /// Calls `handler` before returning the error of a failed sync, or of a modification that the
+    /// device failed. A lack of space is no such failure.
+    pub fn with_failure_handler(
+        mut self,
+        handler: impl Fn(&io::Error) + Send + Sync + 'static,
+    ) -> Self {
+        self.failure_handler = FailureHandler(Arc::new(handler));
+        self
     }
 
     fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
@@ -39,13 +87,17 @@ impl FileSystemDisk {
 
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-        let file =
-            options.read(true).write(true).open(&path).map_err(add_context("open", &path))?;
+        let file = self.failure_handler.check_result(
+            "open",
+            &path,
+            options.read(true).write(true).open(&path),
+        )?;
         Ok(Arc::new(FileSystemFile {
             path,
             file,
             bypasses_cache: false.into(),
             direct: OnceLock::new(),
+            failure_handler: self.failure_handler.clone(),
         }))
     }
 }
@@ -83,17 +135,17 @@ impl Disk for FileSystemDisk {
 
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let old_path = self.resolve_name(old_name)?;
-        fs::rename(&old_path, self.resolve_name(new_name)?)
-            .map_err(add_context("rename", &old_path))
+        let result = fs::rename(&old_path, self.resolve_name(new_name)?);
+        self.failure_handler.check_result("rename", &old_path, result)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.resolve_name(name)?;
-        fs::remove_file(&path).map_err(add_context("remove", &path))
+        self.failure_handler.check_result("remove", &path, fs::remove_file(&path))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all().map_err(add_context("sync", &self.path))
+        self.failure_handler.check_result("sync", &self.path, self.directory.sync_all())
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
@@ -110,6 +162,7 @@ struct FileSystemFile {
     bypasses_cache: AtomicBool,
     /// Opened by the first write that bypasses the cache.
     direct: OnceLock<Option<DirectWriter>>,
+    failure_handler: FailureHandler,
 }
 
 impl FileSystemFile {
@@ -137,7 +190,7 @@ impl File for FileSystemFile {
             Some(direct) => direct.write_at(&self.file, offset, data),
             None => self.file.write_all_at(data, offset),
         };
-        result.map_err(add_context("write", &self.path))
+        self.failure_handler.check_result("write", &self.path, result)
     }
 
     fn bypass_cache(&self) {
@@ -146,7 +199,7 @@ impl File for FileSystemFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(add_context("sync", &self.path))
+        self.failure_handler.check_result("sync", &self.path, self.file.sync_data())
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -154,13 +207,17 @@ impl File for FileSystemFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.file.set_len(length).map_err(add_context("resize", &self.path))
+        self.failure_handler.check_result("resize", &self.path, self.file.set_len(length))
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.set_length(length),
-            result => result.map_err(|errno| add_context("allocate", &self.path)(errno.into())),
+            result => self.failure_handler.check_result(
+                "allocate",
+                &self.path,
+                result.map_err(Into::into),
+            ),
         }
     }
 
@@ -170,7 +227,11 @@ impl File for FileSystemFile {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start) {
             Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
-            result => result.map_err(|errno| add_context("deallocate", &self.path)(errno.into())),
+            result => self.failure_handler.check_result(
+                "deallocate",
+                &self.path,
+                result.map_err(Into::into),
+            ),
         }
     }
 }
