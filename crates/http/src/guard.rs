@@ -20,6 +20,7 @@ use crate::{
     admission::Permit,
     credentials::CredentialCheck,
     error::{Error, Result},
+    fair_queue::run_as_caller,
     pools::{Pools, get_max_body_bytes},
     service::Service,
 };
@@ -65,7 +66,8 @@ pub(crate) async fn guard_request<B: Backend>(
             let rule = check.select_rule(route, &parts.method);
             let mut request = Request::from_parts(parts, bytes.into());
             request.extensions_mut().insert(identity.principal);
-            let handler = check.run_handler(rule, next.run(request));
+            let handler =
+                run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
             Uncancellable::run(async { attach_permit(handler.await, permit).await }).await
         }
         Err(error) => {

@@ -19,6 +19,7 @@ mod backend;
 mod credentials;
 mod decode;
 mod error;
+mod fair_queue;
 mod guard;
 mod known_banks;
 mod link_settings;

@@ -5,7 +5,6 @@ use std::{fmt::Display, sync::Arc};
 use axum::{http::HeaderValue, response::Response};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::Semaphore;
 use zledger_api::{self as api, ProblemCode};
 use zledger_types::{
     ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode, RegionId,
@@ -17,6 +16,7 @@ use crate::{
     activity::{PageQueue, ReadAhead},
     decode::decode_json,
     error::{Error, Result},
+    fair_queue::FairQueue,
     known_banks::KnownBanks,
     metrics::Metrics,
     pools::Pools,
@@ -47,7 +47,7 @@ pub(crate) struct Service<B> {
     genesis: Arc<Genesis>,
     banks: Arc<KnownBanks>,
     leader_headers: Vec<Option<HeaderValue>>,
-    blocking_threads: Arc<Semaphore>,
+    blocking_threads: FairQueue,
 }
 
 impl<B: Backend> Service<B> {
@@ -68,7 +68,7 @@ impl<B: Backend> Service<B> {
             encode_queue: PageQueue::new(),
             read_ahead: ReadAhead::new(),
             genesis,
-            blocking_threads: Arc::new(Semaphore::new(MAX_BLOCKING_THREADS)),
+            blocking_threads: FairQueue::new(MAX_BLOCKING_THREADS),
         }
     }
 
@@ -225,9 +225,9 @@ impl<B: Backend> Service<B> {
         if item_count <= MAX_INLINE_ITEMS {
             return job();
         }
-        let permit = self.blocking_threads.clone().acquire_owned().await.expect("never closed");
+        let slot = self.blocking_threads.acquire_slot().await;
         let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _slot = slot;
             job()
         });
         task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?

@@ -1,6 +1,7 @@
 //! XML input with bounded cost, and XML output.
 
 mod encoding;
+mod namespaces;
 mod reader;
 mod tree;
 mod writer;

@@ -3,14 +3,12 @@
 //! The first violation of a limit ends the parse. No DTD is read, so no entity is ever declared,
 //! expanded or fetched.
 
-use std::rc::Rc;
-
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
-use quick_xml::name::ResolveResult;
-use quick_xml::{NsReader, XmlVersion};
+use quick_xml::name::PrefixDeclaration;
+use quick_xml::{Reader, XmlVersion};
 
-use super::{Element, encoding::decode_text, is_xml_character};
+use super::{Element, encoding::decode_text, is_xml_character, namespaces::Namespaces};
 
 /// The deepest nesting of elements. The schemas need about 15 levels, and envelopes a few more.
 pub const MAX_DEPTH: usize = 48;
@@ -42,14 +40,14 @@ pub enum XmlError {
 /// Returns the root element of the document in `bytes`.
 pub(crate) fn parse_document(bytes: &[u8]) -> Result<Element, XmlError> {
     let text = decode_text(bytes)?;
-    let mut reader = NsReader::from_str(&text);
+    let mut reader = Reader::from_str(&text);
     reader.config_mut().expand_empty_elements = true;
     let builder = TreeBuilder {
         text: &text,
         reader,
         open_elements: Vec::new(),
         root: None,
-        last_namespace: "".into(),
+        namespaces: Namespaces::new(),
         element_count: 0,
     };
     builder.build_tree()
@@ -57,11 +55,10 @@ pub(crate) fn parse_document(bytes: &[u8]) -> Result<Element, XmlError> {
 
 struct TreeBuilder<'a> {
     text: &'a str,
-    reader: NsReader<&'a [u8]>,
+    reader: Reader<&'a [u8]>,
     open_elements: Vec<Element>,
     root: Option<Element>,
-    /// Consecutive elements share one copy of their namespace.
-    last_namespace: Rc<str>,
+    namespaces: Namespaces,
     element_count: usize,
 }
 
@@ -98,32 +95,37 @@ impl TreeBuilder<'_> {
         if self.root.is_some() {
             return Err(self.describe_error("the document has more than one root element"));
         }
-        let (namespace, name) = self.reader.resolver().resolve_element(tag.name());
-        let namespace = match namespace {
-            ResolveResult::Bound(namespace) => namespace.into_inner(),
-            ResolveResult::Unbound => "",
-            ResolveResult::Unknown(prefix) => {
-                return Err(self.describe_error(format!("the prefix {prefix:?} is not declared")));
-            }
-        };
-        if *self.last_namespace != *namespace {
-            self.last_namespace = namespace.into();
-        }
-        let mut element = Element::new(self.last_namespace.clone(), name.into_inner());
+        let mut currency = Default::default();
         for attribute in tag.attributes() {
             let attribute = attribute.map_err(|error| self.describe_error(error))?;
             let value = attribute.normalized_value(XmlVersion::Implicit1_0);
             let value = value.map_err(|error| self.describe_error(error))?;
-            if attribute.key.into_inner() == "Ccy" {
-                element.currency = value.trim_ascii().into();
+            let depth = self.open_elements.len();
+            match attribute.key.as_namespace_binding() {
+                Some(PrefixDeclaration::Default) => {
+                    self.namespaces.declare_prefix(depth, "", &value)
+                }
+                Some(PrefixDeclaration::Named(prefix)) => {
+                    self.namespaces.declare_prefix(depth, prefix, &value);
+                }
+                None if attribute.key.into_inner() == "Ccy" => currency = value.trim_ascii().into(),
+                None => {}
             }
         }
+        let (name, prefix) = tag.name().decompose();
+        let prefix = prefix.map_or("", |prefix| prefix.into_inner());
+        let namespace = self.namespaces.resolve_prefix(prefix);
+        let namespace = namespace
+            .ok_or_else(|| self.describe_error(format!("the prefix {prefix:?} is not declared")))?;
+        let mut element = Element::new(namespace, name.into_inner());
+        element.currency = currency;
         self.open_elements.push(element);
         Ok(())
     }
 
     fn close_element(&mut self) {
         let mut element = self.open_elements.pop().expect("the reader matches each end tag");
+        self.namespaces.close_scope(self.open_elements.len());
         element.children.shrink_to_fit();
         match self.open_elements.last_mut() {
             Some(parent) => parent.children.push(element),
@@ -158,5 +160,30 @@ impl TreeBuilder<'_> {
         let read_bytes = self.text.bytes().take(self.reader.buffer_position() as usize);
         let line_number = 1 + read_bytes.filter(|&byte| byte == b'\n').count();
         XmlError::Malformed { line_number, cause: cause.to_string() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn namespaces_are_stored_once_for_each_declaration() {
+        let [first, second] = ["a", "b"].map(|letter| letter.repeat(4000));
+        let elements = "<p:e/><q:e/>".repeat(1000);
+        let document = format!("<r xmlns:p='{first}'><s xmlns:q='{second}'>{elements}</s></r>");
+        let root = parse_document(document.as_bytes()).unwrap();
+        let namespaces = root.children[0].children.iter().map(|element| &element.namespace);
+        assert!(namespaces.clone().zip([first, second].iter().cycle()).all(|(a, b)| **a == **b));
+        assert_eq!(namespaces.map(|it| it.as_ptr()).collect::<HashSet<_>>().len(), 2);
+    }
+
+    #[test]
+    fn declaration_ends_with_its_element() {
+        let root = parse_document(b"<r xmlns='a'><s xmlns='b'/><t/></r>").unwrap();
+        assert_eq!([0, 1].map(|index| &*root.children[index].namespace), ["b", "a"]);
+        assert!(parse_document(b"<r><s xmlns:p='b'/><p:t/></r>").is_err());
     }
 }
