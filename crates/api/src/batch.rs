@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use crate::{AccountId, Outcome, OutcomeStatus, Position, Problem, Reason};
+use crate::{AccountId, Outcome, OutcomeStatus, Position, Problem, Reason, RegionName};
 
 /// Independent writes, applied in order. A malformed or forbidden item fails the whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -107,6 +107,9 @@ pub struct TransferLookup {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1, maximum = 16383)]
     pub bank: Option<u16>,
+    /// The debit accounts' region. Required if the sender has used an id in several regions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_region: Option<RegionName>,
 }
 
 /// The reply to a lookup.

@@ -42,6 +42,8 @@ pub enum ProblemCode {
     InvalidRequest,
     /// 400: the request belongs to another region.
     WrongRegion,
+    /// 400: transfers from several regions have the id; name one region as `source_region`.
+    AmbiguousId,
     /// 403: the credential does not permit the request.
     Forbidden,
     /// 404: the route or resource does not exist.
@@ -73,6 +75,7 @@ impl ProblemCode {
         match self {
             Self::InvalidRequest => (400, "Invalid request"),
             Self::WrongRegion => (400, "Wrong region"),
+            Self::AmbiguousId => (400, "Ambiguous id"),
             Self::Forbidden => (403, "Forbidden"),
             Self::NotFound => (404, "Not found"),
             Self::MethodNotAllowed => (405, "Method not allowed"),

@@ -44,5 +44,6 @@ pub use client::Client;
 pub use config::ClientConfig;
 pub use error::Error;
 pub use http::Method;
+pub use operations::Origin;
 pub use pager::Pager;
 pub use zledger_api as api;

@@ -128,8 +128,33 @@ impl Client {
     }
 }
 
-/// Reads. For transfers, `region` is the debit account's and `bank` is the sender, which defaults
-/// to the caller.
+/// Who sent a transfer, and from where. With the id, these identify it. An `Option<u16>` converts
+/// to the `bank` alone.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Origin<'a> {
+    /// The sending bank. Defaults to the caller.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bank: Option<u16>,
+    /// The debit account's region. Without it, a read fails with `ambiguous_id` if it matches
+    /// transfers from several regions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_region: Option<&'a str>,
+}
+
+impl From<Option<u16>> for Origin<'_> {
+    fn from(bank: Option<u16>) -> Self {
+        Self { bank, source_region: None }
+    }
+}
+
+impl Origin<'_> {
+    fn list_parameters(self) -> [(&'static str, Option<String>); 2] {
+        let bank = self.bank.map(|bank| bank.to_string());
+        [("bank", bank), ("source_region", self.source_region.map(str::to_owned))]
+    }
+}
+
+/// Reads. For transfers, `region` is the one to ask: the debit or the credit account's.
 impl Client {
     /// Reads an account in its own region, linearizably.
     pub async fn get_account(&self, id: &AccountId) -> Result<Account, Error> {
@@ -152,7 +177,13 @@ impl Client {
 
     /// Reads up to 8,192 accounts of one region in one linearizable read.
     pub async fn lookup_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, Error> {
-        self.send_lookup(get_first(ids)?.get_region(), "/v1/accounts/lookup", ids, None).await
+        self.send_lookup(
+            get_first(ids)?.get_region(),
+            "/v1/accounts/lookup",
+            ids,
+            Origin::default(),
+        )
+        .await
     }
 
     /// Reads a transfer with its current status and its receipt.
@@ -160,9 +191,9 @@ impl Client {
         &self,
         region: &str,
         id: Uuid,
-        bank: Option<u16>,
+        origin: impl Into<Origin<'_>>,
     ) -> Result<Transfer, Error> {
-        let path = append_query(format!("/v1/transfers/{id}"), [("bank", bank.map(u64::from))]);
+        let path = append_query(format!("/v1/transfers/{id}"), origin.into().list_parameters());
         self.send_read(region, path).await
     }
 
@@ -171,9 +202,9 @@ impl Client {
         &self,
         region: &str,
         ids: &[Uuid],
-        bank: Option<u16>,
+        origin: impl Into<Origin<'_>>,
     ) -> Result<Vec<Option<Transfer>>, Error> {
-        self.send_lookup(region, "/v1/transfers/lookup", ids, bank).await
+        self.send_lookup(region, "/v1/transfers/lookup", ids, origin.into()).await
     }
 
     /// Fetches a transfer's proof against `checkpoint`, by default the latest.
@@ -181,10 +212,11 @@ impl Client {
         &self,
         region: &str,
         id: Uuid,
-        bank: Option<u16>,
+        origin: impl Into<Origin<'_>>,
         checkpoint: Option<u64>,
     ) -> Result<Proof, Error> {
-        let parameters = [("bank", bank.map(u64::from)), ("checkpoint", checkpoint)];
+        let [bank, source_region] = origin.into().list_parameters();
+        let parameters = [bank, source_region, ("checkpoint", checkpoint.map(|it| it.to_string()))];
         self.send_read(region, append_query(format!("/v1/transfers/{id}/proof"), parameters)).await
     }
 
@@ -233,16 +265,16 @@ impl Client {
         region: &str,
         path: &'static str,
         ids: &[Id],
-        bank: Option<u16>,
+        origin: Origin<'_>,
     ) -> Result<Vec<Option<Item>>, Error> {
         #[derive(Serialize)]
         struct BorrowedLookup<'a, Id> {
             ids: &'a [Id],
-            #[serde(skip_serializing_if = "Option::is_none")]
-            bank: Option<u16>,
+            #[serde(flatten)]
+            origin: Origin<'a>,
         }
 
-        let body = encode_json(&BorrowedLookup { ids, bank });
+        let body = encode_json(&BorrowedLookup { ids, origin });
         let write = build_write(PathAndQuery::from_static(path), body, Lane::Batch);
         let reply: LookupReply<Item> =
             self.send_call(region, Call { is_write: false, ..write }).await?;
@@ -272,11 +304,15 @@ pub(crate) fn format_account_path(id: &AccountId) -> Result<String, Error> {
     Ok(format!("/v1/accounts/{id}"))
 }
 
-fn append_query<const N: usize>(mut path: String, parameters: [(&str, Option<u64>); N]) -> String {
+fn append_query<const N: usize>(
+    mut path: String,
+    parameters: [(&str, Option<impl ToString>); N],
+) -> String {
     let mut separator = '?';
     for (name, value) in parameters {
         if let Some(value) = value {
-            path += &format!("{separator}{name}={value}");
+            path += &format!("{separator}{name}=");
+            path.extend(form_urlencoded::byte_serialize(value.to_string().as_bytes()));
             separator = '&';
         }
     }

@@ -6,7 +6,7 @@ use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
     CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
     Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
+    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
     StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
@@ -51,20 +51,23 @@ pub trait Backend: Send + Sync + 'static {
     fn read_remote_account(&self, id: AccountId, min_checkpoint: u64) -> impl Reply<RemoteAccount>;
 
     /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.
+    /// An id has one record for each region in which `bank` has used it, this region's first.
     fn read_transfers(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<Option<TransferRecord>>>;
+    ) -> impl Reply<Vec<Vec<TransferRecord>>>;
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt>;
 
     /// Proves a transfer of the sender `bank` against `checkpoint`, by default the latest.
+    /// Without a `source` region, the id must match only one transfer.
     fn prove_transfer(
         &self,
         bank: BankId,
         id: TransferId,
+        source: Option<RegionId>,
         checkpoint: Option<u64>,
     ) -> impl Reply<PublishedProof>;
 

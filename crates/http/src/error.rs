@@ -58,6 +58,7 @@ impl From<ServiceError> for Error {
             ServiceError::Stopped(_) => ProblemCode::ChannelStopped,
             ServiceError::Revoked(_) => ProblemCode::Forbidden,
             ServiceError::NotFound(_) => ProblemCode::NotFound,
+            ServiceError::AmbiguousId(_) => ProblemCode::AmbiguousId,
         };
         Self::new(code, error)
     }

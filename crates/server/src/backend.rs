@@ -9,7 +9,7 @@ use zledger_types::{
     Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
     CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
     Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
+    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
     StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
@@ -65,7 +65,7 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<Option<TransferRecord>>> {
+    ) -> impl Reply<Vec<Vec<TransferRecord>>> {
         self.service.read_transfers(bank, ids)
     }
 
@@ -77,9 +77,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         &self,
         bank: BankId,
         id: TransferId,
+        source: Option<RegionId>,
         checkpoint: Option<u64>,
     ) -> impl Reply<PublishedProof> {
-        self.service.prove_transfer(bank, id, checkpoint)
+        self.service.prove_transfer(bank, id, source, checkpoint)
     }
 
     fn read_checkpoint(&self, number: Option<u64>) -> impl Reply<PublishedCheckpoint> {

@@ -112,14 +112,15 @@ async fn execute_job(
         }
         Operation::ReadAccounts(ids) => Reply::Accounts(service.read_accounts(ids).await?),
         Operation::ReadTransfer(key) => {
-            Reply::Transfer(service.read_transfers(key.bank, vec![key.id]).await?.remove(0))
+            let records = service.read_transfers(key.bank, vec![key.id]).await?.remove(0);
+            Reply::Transfer(records.into_iter().next())
         }
         Operation::ReadRemote(id, min_checkpoint) => {
             Reply::Remote(service.read_remote_account(id, min_checkpoint).await?)
         }
         Operation::ReadCheckpoint => Reply::Checkpoint(service.read_checkpoint(None).await?),
         Operation::Prove(key) => {
-            Reply::Proof(Box::new(service.prove_transfer(key.bank, key.id, None).await?))
+            Reply::Proof(Box::new(service.prove_transfer(key.bank, key.id, None, None).await?))
         }
     })
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use zledger_client::Client;
 use zledger_client::api::{AccountId, Amount, Currency, ProblemCode, Proof, TransferRequest, Uuid};
+use zledger_client::{Client, Origin};
 
 use super::{
     Options, import,
@@ -70,9 +70,23 @@ struct TransferKey {
     /// The sending bank [default: the credential's]
     #[arg(long)]
     bank: Option<u16>,
-    /// The debit account's region [default: the sending bank's home region]
+    /// The region to ask [default: --source-region, or else the sending bank's home region]
     #[arg(long)]
     region: Option<String>,
+    /// The debit account's region. Required if the bank has used the id in several regions
+    #[arg(long)]
+    source_region: Option<String>,
+}
+
+impl TransferKey {
+    fn get_origin(&self) -> Origin<'_> {
+        Origin { bank: self.bank, source_region: self.source_region.as_deref() }
+    }
+
+    async fn open_route(&self, options: &Options) -> Result<(Client, String)> {
+        let region = self.region.as_ref().or(self.source_region.as_ref());
+        options.open_sender_route(self.bank, region.cloned()).await
+    }
 }
 
 #[derive(Args)]
@@ -117,8 +131,8 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
 }
 
 async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
-    let (client, region) = options.open_sender_route(key.bank, key.region).await?;
-    let transfer = client.get_transfer(&region, key.id, key.bank).await?;
+    let (client, region) = key.open_route(options).await?;
+    let transfer = client.get_transfer(&region, key.id, key.get_origin()).await?;
     let fields = [
         ("id", Some(transfer.id.to_string())),
         ("status", Some(format_status(transfer.status, transfer.reason))),
@@ -137,15 +151,15 @@ async fn wait_for_proof(
     client: &Client,
     region: &str,
     id: Uuid,
-    bank: Option<u16>,
+    origin: Origin<'_>,
 ) -> Result<Proof> {
     let deadline = Instant::now() + client.get_timeout();
     loop {
-        let error = match client.get_proof(region, id, bank, None).await {
+        let error = match client.get_proof(region, id, origin, None).await {
             Err(error) if error.has_code(ProblemCode::NotFound) => error,
             result => return Ok(result?),
         };
-        client.get_transfer(region, id, bank).await?;
+        client.get_transfer(region, id, origin).await?;
         if Instant::now() >= deadline {
             return Err(error).context("the transfer is recorded, but has no proof yet");
         }
@@ -155,10 +169,10 @@ async fn wait_for_proof(
 
 async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()> {
     let ProofArguments { key, checkpoint, output } = arguments;
-    let (client, region) = options.open_sender_route(key.bank, key.region).await?;
+    let (client, region) = key.open_route(options).await?;
     let proof = match checkpoint {
-        Some(_) => client.get_proof(&region, key.id, key.bank, checkpoint).await?,
-        None => wait_for_proof(&client, &region, key.id, key.bank).await?,
+        Some(_) => client.get_proof(&region, key.id, key.get_origin(), checkpoint).await?,
+        None => wait_for_proof(&client, &region, key.id, key.get_origin()).await?,
     };
     let (actual, expected) = (proof.transfer.id, key.id);
     anyhow::ensure!(actual == expected, "the proof is of transfer {actual}; expected {expected}");

@@ -145,7 +145,7 @@ impl Backend for ChainBackend {
         &self,
         _: BankId,
         ids: Vec<TransferId>,
-    ) -> Answer<Vec<Option<TransferRecord>>> {
+    ) -> Answer<Vec<Vec<TransferRecord>>> {
         let chain = &self.lock_served().chain;
         let read_transfer = |id| {
             let (block_index, index) = chain.find_transfer(id);
@@ -153,7 +153,7 @@ impl Backend for ChainBackend {
             let position = Position { height: block_index as u64 + 1, index: index as u32 };
             Some(TransferRecord { transfer, status: Status::Settled, position })
         };
-        Ok(ids.into_iter().map(read_transfer).collect())
+        Ok(ids.into_iter().map(read_transfer).map(Vec::from_iter).collect())
     }
 
     async fn create_receipt(
@@ -174,9 +174,10 @@ impl Backend for ChainBackend {
         &self,
         bank: BankId,
         id: TransferId,
+        _: Option<RegionId>,
         number: Option<u64>,
     ) -> Answer<PublishedProof> {
-        let position = self.read_transfers(bank, vec![id]).await?[0].as_ref().unwrap().position;
+        let position = self.read_transfers(bank, vec![id]).await?[0][0].position;
         let Receipt { header, mut events, proof: event_path, .. } =
             self.create_receipt(bank, position).await?;
         let (served, number) = (self.lock_served(), number.unwrap());

@@ -1,8 +1,9 @@
 //! Each of a transfer's regions proves all of its steps, also while the other is unreachable.
 
 use zledger_audit::{ProvenTransfer, verify_proof_document};
+use zledger_client::Origin;
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
-use zledger_client::api::{Reason, StepKind, TransferRequest};
+use zledger_client::api::{ProblemCode, Reason, StepKind, TransferRequest};
 use zledger_testbed::relay::LinkConditions;
 
 use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
@@ -152,4 +153,65 @@ async fn proof_command_waits_for_a_checkpoint_only_if_the_transfer_is_recorded()
     assert!(cluster.run_failing(&format!("{command} 3")).await.contains("has no proof yet"));
     cluster.controller.heal(None, false).await.unwrap();
     assert_eq!(cluster.run_json(&format!("{command} 80")).await["steps"][0]["kind"], "hold");
+}
+
+#[tokio::test]
+async fn each_transfer_under_an_id_that_several_regions_used_is_readable_and_provable() {
+    let cluster = start_cluster().await;
+    for account in ["fra:1:1", "va:1:1", "fra:3:1"] {
+        cluster.open_account(account, 1000).await;
+    }
+    let first = build_transfer("sg:1:1", "fra:2:1", 1);
+    let id = first.id;
+    let requests = [
+        first,
+        TransferRequest { id, ..build_transfer("va:1:1", "fra:2:1", 2) },
+        TransferRequest { id, ..build_transfer("fra:1:1", "fra:3:1", 3) },
+    ];
+    for request in &requests {
+        cluster.send_transfer(request).await;
+    }
+    for (request, receiver) in requests.iter().zip(["bank-2", "bank-2", "bank-3"]) {
+        let source_region = Some(request.debit_account.get_region());
+        let origin = Origin { bank: Some(1), source_region };
+        for client in ["bank-1", receiver, "auditor"].map(|name| cluster.get_client(name)) {
+            let proof = wait_for_value("fra proves the credit", async || {
+                let proof = client.get_proof("fra", id, origin, None).await.ok()?;
+                proof.steps.iter().any(|step| step.region == "fra").then_some(proof)
+            })
+            .await;
+            let proven = verify_proof_document(&proof, proof.root.parse().unwrap()).unwrap();
+            assert_eq!(&proven.transfer, request);
+            let transfer = client.get_transfer("fra", id, origin).await.unwrap();
+            assert_eq!((&transfer.amount, transfer.status), (&request.amount, Settled));
+            let found = client.lookup_transfers("fra", &[id], origin).await.unwrap();
+            assert_eq!(found[0].as_ref().unwrap().position, transfer.position);
+        }
+    }
+
+    // The error names only the transfers that the caller may read.
+    for (credential, names_fra) in [("bank-1", true), ("auditor", true), ("bank-2", false)] {
+        let client = cluster.get_client(credential);
+        for error in [
+            client.get_transfer("fra", id, Some(1)).await.unwrap_err(),
+            client.get_proof("fra", id, Some(1), None).await.unwrap_err(),
+            client.lookup_transfers("fra", &[id], Some(1)).await.unwrap_err(),
+        ] {
+            assert!(error.has_code(ProblemCode::AmbiguousId), "{error}");
+            let detail = &error.get_problem().unwrap().detail;
+            assert_eq!(["sg", "va", "fra"].map(|it| detail.contains(it)), [true, true, names_fra]);
+        }
+    }
+    let client = cluster.get_client("bank-3");
+    assert_eq!(client.get_transfer("fra", id, Some(1)).await.unwrap().amount, "3");
+    assert_eq!(client.get_proof("fra", id, Some(1), None).await.unwrap().transfer, requests[2]);
+    let origin = Origin { bank: Some(1), source_region: Some("sg") };
+    assert!(
+        client.get_transfer("fra", id, origin).await.unwrap_err().has_code(ProblemCode::NotFound)
+    );
+
+    let command = format!("transfer show {id} --bank 1 --region fra");
+    assert!(cluster.run_failing(&command).await.contains("source_region"));
+    assert_eq!(cluster.run_json(&format!("{command} --source-region va")).await["amount"], "2");
+    cluster.check_invariants().await;
 }

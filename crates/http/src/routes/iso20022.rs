@@ -204,6 +204,7 @@ async fn read_transfers(
         return Ok(HashMap::new());
     }
     // One call reads each old block once, however many ids there are.
-    let records = backend.read_transfers(bank, ids).await?.into_iter().flatten();
+    let matches = backend.read_transfers(bank, ids).await?;
+    let records = matches.into_iter().filter_map(|records| records.into_iter().next());
     Ok(records.map(|record| (record.transfer.id, record)).collect())
 }

@@ -2,12 +2,18 @@
 //!
 //! A transfer that the caller may not read gets the same reply as one that does not exist.
 
+use std::{fmt::Display, sync::Arc};
+
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, Uuid};
-use zledger_types::{BankId, Principal, TransferId, TransferRecord};
+use zledger_api::{
+    self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, RegionName, Uuid,
+};
+use zledger_types::{
+    BankId, Genesis, Principal, RegionId, ServiceError, TransferId, TransferRecord,
+};
 
 use super::{BatchQuery, Caller, Shared, Writer};
 use crate::{
@@ -26,6 +32,8 @@ pub(crate) struct TransferQuery {
     /// The sending bank. Defaults to the caller.
     #[param(minimum = 1, maximum = 16383)]
     bank: Option<u16>,
+    /// The debit account's region. Required if the sender has used the id in several regions.
+    source_region: Option<RegionName>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -35,6 +43,8 @@ pub(crate) struct ProofQuery {
     /// The sending bank. Defaults to the caller.
     #[param(minimum = 1, maximum = 16383)]
     bank: Option<u16>,
+    /// The debit account's region. Required if the sender has used the id in several regions.
+    source_region: Option<RegionName>,
     /// The checkpoint to prove against. Defaults to the latest.
     checkpoint: Option<u64>,
 }
@@ -83,18 +93,18 @@ pub(crate) async fn lookup_transfers<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let validate = |validator: &Validator, lookup: api::TransferLookup| {
-        let sender = validator.resolve_sender(lookup.bank)?;
-        Ok((sender, validate_list("ids", lookup.ids, |id| Ok(id.into()))?))
+        let selector = Selector::new(validator, lookup.bank, lookup.source_region.as_deref())?;
+        Ok((selector, validate_list("ids", lookup.ids, |id| Ok(id.into()))?))
     };
-    let (sender, ids) = service.parse_body(principal, body, validate).await?;
-    let records = service.backend.read_transfers(sender, ids).await?;
+    let (selector, ids) = service.parse_body(principal, body, validate).await?;
+    let records = service.backend.read_transfers(selector.sender, ids).await?;
     service
         .render_reply(records.len(), move |renderer| {
-            let results = records.into_iter().map(|record| {
-                let record = record.filter(|record| can_read_transfer(principal, record))?;
-                Some(renderer.render_transfer(&record, None))
+            let results = records.into_iter().enumerate().map(|(index, records)| {
+                let record = selector.select_record(records, format_args!("ids[{index}]"))?;
+                Ok(record.map(|record| renderer.render_transfer(&record, None)))
             });
-            Ok(LookupReply { results: results.collect() })
+            Ok(LookupReply { results: results.collect::<Result<_>>()? })
         })
         .await
 }
@@ -112,9 +122,10 @@ pub(crate) async fn get_transfer<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
-    let sender = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
-    let record = read_transfer(&*service.backend, principal, sender, id).await?;
-    let receipt = service.backend.create_receipt(sender, record.position).await?;
+    let source = query.source_region.as_deref();
+    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
+    let record = selector.read_transfer(&*service.backend, id).await?;
+    let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
 
@@ -131,15 +142,18 @@ pub(crate) async fn get_proof<B: Backend>(
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
-    let sender = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
+    let source = query.source_region.as_deref();
+    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
+    let sender = selector.sender;
     // This check comes first, because even an error of the prover can reveal that the id exists.
     let is_receiver = matches!(principal, Principal::Bank(bank) if bank != sender);
     let readable = match is_receiver {
-        true => Some(read_transfer(&*service.backend, principal, sender, id).await?.transfer),
+        true => Some(selector.read_transfer(&*service.backend, id).await?.transfer),
         false => None,
     };
-    let proof = service.backend.prove_transfer(sender, id, query.checkpoint).await?;
-    // The sender may have used the id in this region meanwhile, and that transfer takes precedence.
+    let source = readable.as_ref().map(|it| it.debit_account.region()).or(selector.source);
+    let proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
+    // The receiver gets only the transfer that it was authorized to read.
     let proven = proof.proof.steps.first().and_then(|step| step.event.get_transfer());
     if readable.is_some_and(|readable| proven != Some(&readable)) {
         return Err(report_unknown_transfer(sender, id));
@@ -147,16 +161,54 @@ pub(crate) async fn get_proof<B: Backend>(
     Ok(encode_json(&service.renderer.render_proof(&proof)?))
 }
 
-async fn read_transfer(
-    backend: &impl Backend,
+/// Selects the transfer that a read means. An id is unique only for one sender and source region.
+struct Selector {
+    genesis: Arc<Genesis>,
     principal: Principal,
     sender: BankId,
-    id: TransferId,
-) -> Result<TransferRecord> {
-    let record = backend.read_transfers(sender, vec![id]).await?.pop().flatten();
-    record
-        .filter(|record| can_read_transfer(principal, record))
-        .ok_or_else(|| report_unknown_transfer(sender, id))
+    source: Option<RegionId>,
+}
+
+impl Selector {
+    fn new(validator: &Validator, bank: Option<u16>, source_region: Option<&str>) -> Result<Self> {
+        let genesis = validator.genesis.clone();
+        let find_region = |name| {
+            let region = genesis.find_region(name);
+            region.ok_or_else(|| Error::for_invalid_field("source_region", name, "unknown region"))
+        };
+        let source = source_region.map(find_region).transpose()?;
+        let sender = validator.resolve_sender(bank)?;
+        Ok(Self { genesis, principal: validator.principal, sender, source })
+    }
+
+    async fn read_transfer(
+        &self,
+        backend: &impl Backend,
+        id: TransferId,
+    ) -> Result<TransferRecord> {
+        let records = backend.read_transfers(self.sender, vec![id]).await?.remove(0);
+        self.select_record(records, "id")?.ok_or_else(|| report_unknown_transfer(self.sender, id))
+    }
+
+    /// Returns the one match among `records`, which have the id in `field`. A record that the caller
+    /// may not read causes no ambiguity, because the error would reveal it.
+    fn select_record(
+        &self,
+        mut records: Vec<TransferRecord>,
+        field: impl Display,
+    ) -> Result<Option<TransferRecord>> {
+        let get_source = |record: &TransferRecord| record.transfer.debit_account.region();
+        records.retain(|record| {
+            can_read_transfer(self.principal, record)
+                && self.source.is_none_or(|source| source == get_source(record))
+        });
+        if records.len() <= 1 {
+            return Ok(records.pop());
+        }
+        let names = records.iter().map(|it| self.genesis.get_region_name(get_source(it)).into());
+        let Error(problem) = ServiceError::AmbiguousId(names.collect()).into();
+        Err(problem.with_field(field).with_value(records[0].transfer.id).into())
+    }
 }
 
 fn report_unknown_transfer(sender: BankId, id: TransferId) -> Error {

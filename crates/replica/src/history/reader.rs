@@ -163,6 +163,23 @@ impl<'a> HistoryReader<'a> {
         Ok(())
     }
 
+    /// Returns the index in `keys`, the position and this region's first event of every transfer
+    /// that has one of `keys`: those that it sent, and then those that it received.
+    pub fn find_transfer_events(
+        &mut self,
+        keys: &[RequestKey],
+    ) -> io::Result<Vec<(usize, Position, Event<'static>)>> {
+        let mut matches = Vec::new();
+        for side in [Side::Source, Side::Destination] {
+            self.find_events(side, keys, |key_index, position, event| {
+                if event.get_transfer().is_some() {
+                    matches.push((key_index, position, event.into_owned()));
+                }
+            })?;
+        }
+        Ok(matches)
+    }
+
     /// Returns the current status of the request or decision `event`.
     pub fn get_status(&mut self, event: &Event<'_>) -> io::Result<Status> {
         Ok(match *event {

@@ -5,9 +5,9 @@ use std::io;
 use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::{
-    BankId, Checkpoint, Event, EventProof, Hash, LATEST_HEIGHT, Outcome, PublishedCheckpoint,
-    PublishedProof, RegionId, RequestKey, ServiceError, Transfer, TransferId, TransferProof,
-    sign_checkpoint_note,
+    BankId, Checkpoint, Event, EventProof, Hash, LATEST_HEIGHT, Outcome, Position,
+    PublishedCheckpoint, PublishedProof, RegionId, RequestKey, ServiceError, Transfer, TransferId,
+    TransferProof, sign_checkpoint_note,
 };
 
 use super::Service;
@@ -42,19 +42,26 @@ impl<P: Ports> Service<P> {
 
     /// Proves a transfer of the sender `bank` against the checkpoint `number`, by default the
     /// latest. It asks the transfer's other region only for a step that has not arrived here.
+    /// Without a `source` region, the id must match only one transfer.
     pub async fn prove_transfer(
         &self,
         bank: BankId,
         id: TransferId,
+        source: Option<RegionId>,
         number: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
-        let (number, local) = self.prove_from_history(RequestKey { bank, id }, number).await?;
+        let key = RequestKey { bank, id };
+        let (number, mut candidates) = self.prove_from_history(key, source, number).await?;
+        if candidates.len() > 1 {
+            let get_name = |it: &Candidate| self.context.genesis.get_region_name(it.source).into();
+            return Err(ServiceError::AmbiguousId(candidates.iter().map(get_name).collect()));
+        }
         let not_covered = || {
             let cause = format!("checkpoint {number} covers no transfer {id} of bank {bank}");
             ServiceError::NotFound(cause)
         };
         let LocalProof { mut proof, root, transfer, missing_side } =
-            local.ok_or_else(not_covered)?;
+            candidates.pop().and_then(|it| it.proof).ok_or_else(not_covered)?;
         let mut unavailable_regions = Vec::new();
         if let Some(side) = missing_side {
             match (side, self.fetch_steps(side, &transfer, &proof.checkpoint).await?) {
@@ -77,11 +84,14 @@ impl<P: Ports> Service<P> {
     async fn prove_from_history(
         &self,
         key: RequestKey,
+        source: Option<RegionId>,
         number: Option<u64>,
-    ) -> Result<(u64, Option<LocalProof>), ServiceError> {
+    ) -> Result<(u64, Vec<Candidate>), ServiceError> {
         let region = self.context.region();
         let prove = |number| {
-            self.run_history_job(key.bank, move |it| prove_locally(it, region, key, number))
+            self.run_history_job(key.bank, move |it| {
+                prove_candidates(it, region, key, source, number)
+            })
         };
         let known = self.context.history.get_view().global.get_checkpoint_number();
         if number.is_some() || known == 0 {
@@ -135,20 +145,42 @@ struct LocalProof {
     missing_side: Option<Side>,
 }
 
-/// Returns `None` if `region` does not know the transfer, or checkpoint `number` covers no step.
-/// A transfer that `region` sent takes precedence over a received one with the same key.
-fn prove_locally(
+/// A transfer that matches a request for a proof.
+struct Candidate {
+    source: RegionId,
+    proof: Option<LocalProof>,
+}
+
+/// Returns each transfer that `region` knows under `key`, and that is from `source` if present.
+fn prove_candidates(
     history: &History,
     region: RegionId,
     key: RequestKey,
+    source: Option<RegionId>,
+    number: u64,
+) -> io::Result<Vec<Candidate>> {
+    let mut reader = HistoryReader::new(history);
+    let mut candidates = Vec::new();
+    for (_, position, event) in reader.find_transfer_events(&[key])? {
+        let transfer = event.get_transfer().expect("only transfers are found");
+        let found = get_region(Side::Source, transfer);
+        if source.is_none_or(|source| source == found) {
+            let proof = prove_locally(history, &mut reader, region, (position, event), number)?;
+            candidates.push(Candidate { source: found, proof });
+        }
+    }
+    Ok(candidates)
+}
+
+/// Proves the transfer whose first event in `region` is `first`. Returns `None` if checkpoint
+/// `number` covers no step.
+fn prove_locally(
+    history: &History,
+    reader: &mut HistoryReader<'_>,
+    region: RegionId,
+    first: (Position, Event<'_>),
     number: u64,
 ) -> io::Result<Option<LocalProof>> {
-    let mut reader = HistoryReader::new(history);
-    let first = match reader.find_first_event(Side::Source, None, key)? {
-        None => reader.find_first_event(Side::Destination, None, key)?,
-        sent => sent,
-    };
-    let Some(first) = first else { return Ok(None) };
     let transfer = first.1.get_transfer().expect("only transfers are found").clone();
     let checkpoint = history.read_checkpoint(number)?;
     let height = checkpoint.cut.get_height(region);

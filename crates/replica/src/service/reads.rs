@@ -11,7 +11,7 @@ use zledger_types::{
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
-use crate::history::{HistoryReader, Side};
+use crate::history::HistoryReader;
 use crate::{ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
@@ -81,11 +81,12 @@ impl<P: Ports> Service<P> {
     }
 
     /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.
+    /// An id has one record for each region in which `bank` has used it, this region's first.
     pub async fn read_transfers(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> Result<Vec<Option<TransferRecord>>, ServiceError> {
+    ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
         self.wait_until_current().await?;
         let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
         self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
@@ -110,26 +111,15 @@ impl<P: Ports> Service<P> {
     }
 }
 
-/// A transfer that this region sent takes precedence over a received one with the same key.
 fn find_transfers(
     keys: &[RequestKey],
     reader: &mut HistoryReader<'_>,
-) -> io::Result<Vec<Option<TransferRecord>>> {
-    let mut records = vec![None; keys.len()];
-    for side in [Side::Source, Side::Destination] {
-        let missing: Vec<_> = (0..keys.len()).filter(|&index| records[index].is_none()).collect();
-        let missing_keys: Vec<_> = missing.iter().map(|&index| keys[index]).collect();
-        let mut matches = Vec::new();
-        reader.find_events(side, &missing_keys, |key_index, position, event| {
-            matches.push((missing[key_index], position, event.into_owned()));
-        })?;
-        for (index, position, event) in matches {
-            if let (None, Some(transfer)) = (&records[index], event.get_transfer()) {
-                let status = reader.get_status(&event)?;
-                records[index] =
-                    Some(TransferRecord { transfer: transfer.clone(), status, position });
-            }
-        }
+) -> io::Result<Vec<Vec<TransferRecord>>> {
+    let mut records = vec![Vec::new(); keys.len()];
+    for (key_index, position, event) in reader.find_transfer_events(keys)? {
+        let transfer = event.get_transfer().expect("only transfers are found").clone();
+        let status = reader.get_status(&event)?;
+        records[key_index].push(TransferRecord { transfer, status, position });
     }
     Ok(records)
 }

@@ -202,9 +202,9 @@ impl Backend for MemoryBackend {
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> Result<Vec<Option<TransferRecord>>, ServiceError> {
+    ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
         let state = self.lock_state();
-        Ok(ids.into_iter().map(|id| state.find_transfer(bank, id)).collect())
+        Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
     }
 
     async fn create_receipt(
@@ -219,6 +219,7 @@ impl Backend for MemoryBackend {
         &self,
         bank: BankId,
         id: TransferId,
+        _source: Option<RegionId>,
         checkpoint: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
         let id = self.lock_state().proven_id.unwrap_or(id);
