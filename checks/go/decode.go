@@ -8,18 +8,23 @@ import (
 	"fmt"
 	"math/big"
 	"reflect"
+	"strconv"
 	"unicode/utf8"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	latestVersion = 2
+)
 
 // enum, embedded in a struct, makes the exported fields its variants. Each is a pointer, and
-// exactly one is set.
+// exactly one is set. The tag `version:"N"` marks a variant that protocol version N introduced.
 type enum struct{}
 
-// encoding, embedded in a struct, receives the bytes that the struct was decoded from.
+// encoding, embedded in a struct, receives the struct's version byte, and the bytes that it was
+// decoded from.
 type encoding []byte
 
 // uint128 is the u128 of the specification.
@@ -39,16 +44,17 @@ type hashedValue interface {
 }
 
 func computeHash(value hashedValue) tlog.Hash {
-	return tlog.RecordHash(append([]byte{value.getTag(), formatVersion}, value.getFields()...))
+	return tlog.RecordHash(append([]byte{value.getTag()}, value.getFields()...))
 }
 
 // decodeValue decodes the top-level value that spans data into the struct that target points to.
 func decodeValue(data []byte, target taggedValue) error {
-	if len(data) < 2 || data[0] != target.getTag() || data[1] != formatVersion {
-		return fmt.Errorf("expected tag %d and version %d", target.getTag(), formatVersion)
+	if len(data) < 2 || data[0] != target.getTag() || data[1] > latestVersion {
+		return fmt.Errorf("expected tag %d and a version up to %d", target.getTag(), latestVersion)
 	}
 	d := decoder{rest: data[2:]}
 	d.readValue(reflect.ValueOf(target).Elem())
+	d.require(d.version == data[1], "the version is not the lowest that has the value")
 	d.require(len(d.rest) == 0, "bytes follow the last field")
 	return d.err
 }
@@ -57,6 +63,14 @@ func decodeValue(data []byte, target taggedValue) error {
 type decoder struct {
 	rest []byte
 	err  error
+	// version is the lowest that has what was read of the current struct.
+	version byte
+}
+
+func (d *decoder) raiseVersion(version byte) {
+	if version > d.version {
+		d.version = version
+	}
 }
 
 func (d *decoder) require(condition bool, message string) {
@@ -159,11 +173,14 @@ func (d *decoder) readStruct(value reflect.Value) {
 		integer.Int = d.readInteger(128)
 		return
 	}
-	start, isEnum := d.rest, false
+	start, isEnum, outerVersion := d.rest, false, d.version
+	d.version = formatVersion
 	var fields []reflect.Value
+	var versions []string
 	for index := 0; index < value.NumField(); index++ {
 		if field := value.Type().Field(index); field.IsExported() {
 			fields = append(fields, value.Field(index))
+			versions = append(versions, field.Tag.Get("version"))
 		} else if field.Type == reflect.TypeOf(enum{}) {
 			isEnum = true
 		}
@@ -172,15 +189,23 @@ func (d *decoder) readStruct(value reflect.Value) {
 		number := d.readInteger(32).Uint64()
 		if d.require(number < uint64(len(fields)), "a variant is unknown"); d.err == nil {
 			fields[number].Set(d.readNew(fields[number].Type().Elem()))
+			if version, err := strconv.Atoi(versions[number]); err == nil {
+				d.raiseVersion(byte(version))
+			}
 		}
 	} else {
 		for _, field := range fields {
 			d.readValue(field)
 		}
 	}
-	if target, ok := value.Addr().Interface().(interface{ setFields([]byte) }); ok {
-		target.setFields(start[:len(start)-len(d.rest)])
+	if versioned, ok := value.Addr().Interface().(interface{ getVersion() byte }); ok {
+		d.require(versioned.getVersion() <= latestVersion, "a version is unknown")
+		d.raiseVersion(versioned.getVersion())
 	}
+	if target, ok := value.Addr().Interface().(interface{ setFields([]byte) }); ok {
+		target.setFields(append([]byte{d.version}, start[:len(start)-len(d.rest)]...))
+	}
+	d.raiseVersion(outerVersion)
 }
 
 func (fields *encoding) setFields(bytes []byte) { *fields = bytes }

@@ -43,7 +43,7 @@ func parseTrustRoot(data []byte) (*trustRoot, error) {
 	if err := json.Unmarshal(data, &root); err != nil {
 		return nil, err
 	}
-	fields := []byte{root.Version}
+	fields := []byte{root.Version, root.Version} // The version byte, and the first field.
 	appendInteger := func(value int) { fields = binary.AppendUvarint(fields, uint64(value)) }
 	appendInteger(len(root.Regions))
 	for _, info := range root.Regions {

@@ -127,6 +127,16 @@ type adminAction struct {
 	ChangeDirectory    *[]directoryChange
 	ChangeMembers      *memberChange
 	TransferLeadership *struct{ Replica *uint8 }
+
+	ActivateProtocolVersion *activation `version:"2"`
+}
+
+type activation struct{ Version uint8 }
+
+func (value activation) getVersion() byte { return value.Version }
+
+func (value genesis) getVersion() byte {
+	return value.Version
 }
 
 type directoryChange struct {

@@ -45,7 +45,7 @@ class TrustRoot:
             name, banks = region["name"].encode(), region["banks"]
             fields += [encode_integer(len(name)), name, *map(encode_integer, [len(banks), *banks])]
             fields += [encode_integer(len(keys[region["name"]])), *keys[region["name"]]]
-        self.ledger_id = hash_value(GENESIS_TAG, b"".join(fields))
+        self.ledger_id = hash_value(GENESIS_TAG, b"".join(fields), document["version"])
         self._chains = {
             name: [MemberSet(name, 0, b"", 0, dict(enumerate(items)), self.ledger_id, [])]
             for name, items in keys.items()

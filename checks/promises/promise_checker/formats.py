@@ -13,6 +13,7 @@ from .money import CURRENCIES_BY_NUMBER
 T = TypeVar("T")
 
 VERSION = 1
+LATEST_VERSION = 2
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
@@ -190,9 +191,9 @@ def encode_integer(value: int) -> bytes:
     return bytes([low_bits | 0x80]) + encode_integer(rest) if rest else bytes([low_bits])
 
 
-def hash_value(tag: int, fields: bytes) -> bytes:
+def hash_value(tag: int, fields: bytes, version: int = VERSION) -> bytes:
     """Return the hash of a top-level value."""
-    return hash_leaf(bytes([tag, VERSION]) + fields)
+    return hash_leaf(bytes([tag, version]) + fields)
 
 
 def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
@@ -228,16 +229,28 @@ class _Reader:
         self.data = base64.b64decode(text, validate=True)
         self.offset = 0
         self.regions = regions
-        if (prefix := self.read_bytes(2)) != bytes([tag, VERSION]):
-            raise EvidenceError(f"the prefix is {prefix.hex()}, expected tag {tag} and {VERSION}")
+        # The offset of each variant that a version after the first introduced, with that version.
+        self.later_variants: list[tuple[int, int]] = []
+        if (prefix := self.read_bytes(2))[0] != tag or prefix[1] > LATEST_VERSION:
+            raise EvidenceError(f"the prefix is {prefix.hex()}, expected tag {tag} and its version")
+
+    def record_version(self, version: int) -> None:
+        """Record that `version` introduced the variant that was just read."""
+        self.later_variants.append((self.offset - 1, version))
+
+    def get_version_since(self, start: int) -> int:
+        versions = (version for offset, version in self.later_variants if offset >= start)
+        return max(versions, default=VERSION)
 
     def finish_value(self, value: T) -> T:
         if self.offset != len(self.data):
             raise EvidenceError(f"{len(self.data) - self.offset} bytes follow the value")
+        if self.data[1] != (version := self.get_version_since(0)):
+            raise EvidenceError(f"the version is {self.data[1]}, expected {version}")
         return value
 
     def hash_since(self, start: int, tag: int) -> bytes:
-        return hash_value(tag, self.data[start : self.offset])
+        return hash_value(tag, self.data[start : self.offset], self.get_version_since(start))
 
     def read_bytes(self, count: int) -> bytes:
         self.offset += count

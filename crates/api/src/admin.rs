@@ -95,6 +95,13 @@ pub enum AdminAction {
         #[schema(maximum = 255)]
         replica: Option<u8>,
     },
+    /// Raises the region's protocol version for good. It is refused unless every replica of every
+    /// region that no alarm has stopped is reachable and supports the version.
+    ActivateProtocolVersion {
+        /// The new version.
+        #[schema(minimum = 2, maximum = 255)]
+        version: u8,
+    },
 }
 
 /// A region's present settings.
@@ -108,6 +115,15 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The limits in force, by sending region.
     pub drain_limits: BTreeMap<RegionName, DrainLimit>,
+    /// The active protocol version.
+    #[serde(default = "get_first_protocol_version")]
+    #[schema(maximum = 255)]
+    pub protocol_version: u8,
+}
+
+/// A replica that reports no version supports only the first.
+pub(crate) fn get_first_protocol_version() -> u8 {
+    1
 }
 
 /// A credential that a region has issued or revoked. One that was only revoked has no details.

@@ -8,8 +8,8 @@ use zledger_api as api;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, AlarmKind, AuditTree, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignedStatement, TreeHead,
+    Alarm, AlarmKind, AuditTree, Genesis, Hash, HeaderProof, PrefixProof, ProtocolVersion, Receipt,
+    RegionId, SignedStatement, TreeHead,
 };
 
 use crate::members::{add_member_sets, encode_member_sets};
@@ -32,6 +32,14 @@ pub enum Evidence {
 
 impl Format for Evidence {
     const TAG: Tag = Tag::Evidence;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Rollback { witness, .. } | Self::Fork { witness, .. } => witness.get_version(),
+            Self::ContradictedReceipt { receipt, .. } => receipt.get_version(),
+            Self::Alarm(_) => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// What valid [`Evidence`] establishes.

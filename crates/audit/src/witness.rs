@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    AuditTree, CertifiedHead, Genesis, Hash, Receipt, RegionId, SignedStatement, TreeHead,
+    AuditTree, CertifiedHead, Genesis, Hash, ProtocolVersion, Receipt, RegionId, SignedStatement,
+    TreeHead,
 };
 
 use crate::AuditError;
@@ -24,6 +25,13 @@ pub enum Witness {
 
 impl Format for Witness {
     const TAG: Tag = Tag::Witness;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Receipt(receipt) => receipt.get_version(),
+            Self::Head(_) | Self::Statement(_) => ProtocolVersion::V1,
+        }
+    }
 }
 
 impl Witness {

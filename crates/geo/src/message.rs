@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof, RegionId,
-    ReplicaSignature, Stream, Tree,
+    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof,
+    ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
 };
 
 use crate::members::MemberCursor;
@@ -49,6 +49,22 @@ pub(crate) enum Message {
 
 impl Format for Message {
     const TAG: Tag = Tag::WanMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            // The recipient would take a parcel that it cannot decode for an invalid head.
+            Self::Range(range) => range.get_version(),
+            // A routed payload has its own version, and a destination drops one that it cannot decode.
+            Self::Relayed(_)
+            | Self::Direct(_)
+            | Self::Status(_)
+            | Self::Head(_)
+            | Self::Consistency(_)
+            | Self::Alarm(_)
+            | Self::MemberCursors(_)
+            | Self::MemberSet(_) => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// A report, with the fields that order it.
@@ -146,6 +162,17 @@ impl ParcelRange {
     pub fn get_window_cost(&self) -> u64 {
         let overhead_bytes = self.lengths.len() * Self::PARCEL_OVERHEAD_BYTES;
         (size_of::<Self>() + size_of_val(&*self.proof) + overhead_bytes + self.data.len()) as u64
+    }
+
+    /// Returns the highest version of the parcels.
+    fn get_version(&self) -> ProtocolVersion {
+        let offsets = self
+            .lengths
+            .iter()
+            .scan(0, |end, &length| Some(std::mem::replace(end, *end + length as usize)));
+        let parcels = offsets.filter_map(|offset| self.data.get(offset..));
+        ProtocolVersion::find_highest(parcels.map(ProtocolVersion::of_encoding))
+            .min(ProtocolVersion::LATEST)
     }
 
     pub fn get_end_index(&self) -> u64 {

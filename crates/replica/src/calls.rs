@@ -10,8 +10,10 @@ use std::sync::Arc;
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_storage::LogRepair;
+use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, Lane, RegionId, RemoteAccount, RequestKey,
+    AccountId, BankId, CertifiedHead, EventProof, Lane, ProtocolVersion, RegionId, RemoteAccount,
+    RequestKey,
 };
 
 use crate::context::Context;
@@ -19,6 +21,7 @@ use crate::fair_queue::FairQueue;
 use crate::gateway_host::RoutedMessage;
 use crate::history::{HistoryReader, Side};
 use crate::node::EXPIRY_INTERVAL_US;
+use crate::peer_versions::MemberVersions;
 use crate::repair::{RepairHost, RepairMessage};
 use crate::{Actor, GatewayInput, PeerMessage, Ports};
 
@@ -50,6 +53,8 @@ pub enum Call {
         /// The callee's height in the checkpoint.
         height: u64,
     },
+    /// Reads the protocol versions that the members of the callee's region support.
+    ReadMemberVersions,
 }
 
 /// The answer to a [`Call`].
@@ -63,6 +68,8 @@ pub enum CallResult {
     CertifiedHead(Arc<CertifiedHead>),
     /// See [`Call::ProveSteps`].
     Steps(Vec<EventProof>),
+    /// See [`Call::ReadMemberVersions`].
+    MemberVersions(MemberVersions),
 }
 
 impl Call {
@@ -75,6 +82,9 @@ impl Call {
                 .map_or(CallResult::Unavailable, CallResult::Account),
             Self::ReadCertifiedHead => (context.certified_head.lock().clone())
                 .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
+            Self::ReadMemberVersions => CallResult::MemberVersions(
+                context.peer_versions.list_members(context.get_membership().get_current()),
+            ),
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -101,6 +111,25 @@ pub struct CallMessage {
     to: Address,
     id: u64,
     body: Body,
+}
+
+impl CallMessage {
+    pub(crate) fn get_version(&self) -> ProtocolVersion {
+        match &self.body {
+            Body::Call(
+                Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
+            )
+            | Body::Result(
+                CallResult::Unavailable | CallResult::Account(_) | CallResult::CertifiedHead(_),
+            ) => ProtocolVersion::V1,
+            Body::Result(CallResult::Steps(steps)) => {
+                ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
+            }
+            Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
+                ProtocolVersion::V2
+            }
+        }
+    }
 }
 
 /// An input of [`CallHost`].

@@ -13,6 +13,7 @@ use zledger_types::{
 
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::peer_versions::PeerVersions;
 use crate::{Health, Settings};
 
 /// The replica's identity, its history, and the figures that actors publish for status reports.
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub keys: SigningKeys,
     /// While suspended, the replicas that sent consensus messages. Its own state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
+    pub peer_versions: PeerVersions,
     pub settings: Settings,
     pub incarnation: u64,
     pub health: Arc<Health>,

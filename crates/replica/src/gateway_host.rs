@@ -13,7 +13,8 @@ use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Checkpoint, Cut, Hash, Head, Lane, Now, PrefixProof, RegionId, RegionView, Stream, Tree,
+    Checkpoint, Cut, Hash, Head, Lane, Now, PrefixProof, ProtocolVersion, RegionId, RegionView,
+    Stream, Tree,
 };
 
 use crate::calls::CallMessage;
@@ -63,6 +64,13 @@ pub enum RoutedMessage {
 
 impl Format for RoutedMessage {
     const TAG: Tag = Tag::RoutedMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
+            Self::Call(message) => message.get_version(),
+        }
+    }
 }
 
 #[derive(Clone)]

@@ -12,7 +12,7 @@ use zledger_consensus::DiskOrigin;
 use zledger_merkle::hash_leaf;
 use zledger_storage::{Disk, Log};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{DiskAttestation, Hash, Quarantine, RegionId, Signer};
+use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
 /// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
@@ -39,10 +39,18 @@ pub(crate) struct Identity {
     pub quarantine: Option<Quarantine>,
     /// An attestation that took effect and is not yet in the chain.
     pub unrecorded_attestation: Option<DiskAttestation>,
+    /// The highest version of an entry that was written to the log. It is stored as the encoding's
+    /// version, so that an older release refuses the directory before it reads anything else.
+    #[serde(skip)]
+    pub version: ProtocolVersion,
 }
 
 impl Format for Identity {
     const TAG: Tag = Tag::ReplicaIdentity;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
 }
 
 /// Prepares the empty directory `disk` for `signer`'s replica. `index_secret` must be random.
@@ -78,6 +86,7 @@ impl Identity {
             last_damage: None,
             quarantine: None,
             unrecorded_attestation: None,
+            version: ProtocolVersion::V1,
         }
     }
 
@@ -147,8 +156,12 @@ fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let (hash, body) = bytes.split_at(size_of::<Hash>());
     let length = usize::from(u16::from_le_bytes([body[0], body[1]]));
     let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
+    let decode = |encoding| {
+        let version = ProtocolVersion::of_encoding(encoding);
+        Identity::decode(encoding).map(|identity| Identity { version, ..identity })
+    };
     // An intact copy of another format version is not damage, and must not be replaced.
-    encoding.map(Identity::decode).transpose().map_err(io::Error::other)
+    encoding.map(decode).transpose().map_err(io::Error::other)
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ mod maintenance;
 mod message;
 mod mirror_host;
 mod node;
+mod peer_versions;
 mod recovery;
 mod repair;
 mod replica;

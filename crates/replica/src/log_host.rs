@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use zledger_consensus::WriteBatch;
 use zledger_storage::{LogWriter, Preallocator};
-use zledger_types::LinkMode;
+use zledger_types::{LinkMode, ProtocolVersion};
 
 use crate::context::Context;
-use crate::{Actor, NodeInput, Ports};
+use crate::message::find_entry_version;
+use crate::{Actor, Health, NodeInput, Ports};
 
 const PREALLOCATION_INTERVAL_US: u64 = 50_000;
 /// A delivered hold without a reference, with its share of the outcomes and the framing.
@@ -21,11 +22,15 @@ const MAX_RESERVE_BYTES: u64 = 256 << 20;
 pub struct LogHost {
     writer: LogWriter,
     unsynced_number: Option<u64>,
+    health: Arc<Health>,
+    /// The version that the directory's identity records.
+    stored_version: ProtocolVersion,
 }
 
 impl LogHost {
-    pub(crate) fn new(writer: LogWriter) -> Self {
-        Self { writer, unsynced_number: None }
+    pub(crate) fn new(writer: LogWriter, health: Arc<Health>) -> Self {
+        let stored_version = health.get_identity().version;
+        Self { writer, unsynced_number: None, health, stored_version }
     }
 }
 
@@ -33,6 +38,11 @@ impl Actor for LogHost {
     type Input = WriteBatch;
 
     fn handle(&mut self, batch: WriteBatch, _ports: &impl Ports) -> io::Result<()> {
+        let version = find_entry_version(&batch.entries);
+        if version > self.stored_version {
+            self.health.update_identity(|identity| identity.version = version)?;
+            self.stored_version = version;
+        }
         self.unsynced_number = Some(batch.number);
         self.writer.append(&batch.hard_state, &batch.entries)
     }

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zledger_consensus::Entry;
+use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
 use crate::calls::CallMessage;
@@ -27,6 +29,16 @@ pub enum PeerMessage {
 
 impl Format for PeerMessage {
     const TAG: Tag = Tag::PeerMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Node(message) => message.get_version(),
+            Self::Seal(_) => ProtocolVersion::V1,
+            Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
+            Self::Call(message) => message.get_version(),
+            Self::Repair(message) => message.get_version(),
+        }
+    }
 }
 
 impl PeerMessage {
@@ -40,4 +52,10 @@ impl PeerMessage {
             Self::Call(message) => CallInput::Message(message).into(),
         }
     }
+}
+
+/// Returns the highest version of the blocks in `entries`.
+pub(crate) fn find_entry_version(entries: &[Entry]) -> ProtocolVersion {
+    let versions = entries.iter().map(|entry| ProtocolVersion::of_encoding(&entry.payload));
+    ProtocolVersion::find_highest(versions)
 }

@@ -13,8 +13,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
 use zledger_storage::{LogRepair, RepairStep, Salvage};
+use zledger_types::ProtocolVersion;
 
 use crate::context::Context;
+use crate::message::find_entry_version;
 use crate::{PeerMessage, Ports};
 
 const MAX_REPLY_BYTES: u64 = 512 << 10;
@@ -28,6 +30,15 @@ pub enum RepairMessage {
     Request(Gap),
     /// The answer.
     Reply(Gap, Reply),
+}
+
+impl RepairMessage {
+    pub(crate) fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Request(_) => ProtocolVersion::V1,
+            Self::Reply(_, reply) => find_entry_version(&reply.entries),
+        }
+    }
 }
 
 /// Missing entries, and the term of the intact entry at `indexes.end`.

@@ -11,6 +11,7 @@ use zledger_types::{Genesis, Signer};
 use crate::context::Context;
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::{
     CallHost, Executor, GatewayHost, Health, LogHost, Maintenance, MirrorHost, Node, Ports,
@@ -82,6 +83,7 @@ impl<P: Ports> Replica<P> {
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
+            peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,
             mirror: mirror_reader,
@@ -98,7 +100,7 @@ impl<P: Ports> Replica<P> {
         });
         Ok(Self {
             node: Node::new(context.clone(), consensus, incarnation),
-            log: LogHost::new(writer),
+            log: LogHost::new(writer, health.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayHost::new(context.clone(), incarnation),

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{Configuration, DiskOrigin, Entry, HardState};
 use zledger_storage::{Disk, Log, LogOptions};
+use zledger_types::ProtocolVersion;
 use zledger_types::Signer;
 use zledger_types::encoding::{Format, Tag};
 
 use crate::identity::Identity;
+use crate::message::find_entry_version;
 
 /// A restored region skips this many terms. Its new entries then cannot be mistaken for the lost
 /// ones at the same heights, which a backup or a forgotten disk may still hold.
@@ -21,6 +23,10 @@ pub struct LogPage(pub Vec<Entry>);
 
 impl Format for LogPage {
     const TAG: Tag = Tag::LogPage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        find_entry_version(&self.0)
+    }
 }
 
 /// What is restored together with a replica.
@@ -48,11 +54,12 @@ pub fn restore_directory(
         RestoreScope::Replica => (DiskOrigin::RolledBack, 0),
         RestoreScope::Region => (DiskOrigin::Existing, SKIPPED_TERM_COUNT),
     };
-    let mut configuration_index = 0;
+    let (mut configuration_index, mut version) = (0, ProtocolVersion::V1);
     for page in pages {
         let entries = page?;
         let Some(last) = entries.last() else { continue };
         let (term, commit_index) = (last.term + skipped_term_count, commit_index.min(last.index));
+        version = version.max(find_entry_version(&entries));
         let is_configuration = |entry: &&Entry| {
             entry.index <= commit_index && Configuration::from_entry(entry).is_some()
         };
@@ -62,5 +69,7 @@ pub fn restore_directory(
             .append(&HardState { term, vote: None, commit_index, configuration_index }, &entries)?;
         writer.sync()?;
     }
-    Identity::new(signer, origin, index_secret).store(&**disk)
+    let mut identity = Identity::new(signer, origin, index_secret);
+    identity.version = version;
+    identity.store(&**disk)
 }

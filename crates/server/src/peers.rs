@@ -1,7 +1,7 @@
 //! The connections between the replicas of one region: TCP with mutual TLS, one connection for
 //! each direction, carrying frames of a 32-bit length and a [`PeerMessage`]. The first frame is
 //! instead the dialler's advertised address or empty, so that a replica that does not know the
-//! dialler yet can answer it.
+//! dialler yet can answer it. A message above the protocol version of the handshake is not sent.
 
 use std::convert::Infallible;
 use std::io;
@@ -19,13 +19,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
 use zledger_types::encoding::Format;
-use zledger_types::{Genesis, RegionId};
+use zledger_types::{Genesis, ProtocolVersion, RegionId};
 
 use crate::members::PeerDirectory;
 use crate::ports::ServerPorts;
 use crate::queue::{Budget, Queued};
 
-const PROTOCOL: &[u8] = b"zledger-peer/2";
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -109,8 +108,10 @@ impl PeerNetwork {
     ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
-        client_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
-        server_tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+        // rustls selects the server's first name that the client offers.
+        server_tls.alpn_protocols =
+            ProtocolVersion::list_supported().map(format_alpn_name).collect();
+        client_tls.alpn_protocols = server_tls.alpn_protocols.clone();
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
@@ -157,14 +158,18 @@ impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         loop {
             let address = self.wait_for_address().await;
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
+            if let Ok(Ok((stream, version))) =
+                timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await
+            {
+                ports.send(NodeInput::PeerVersion(self.replica, Some(version)));
                 let retirement = wait_until_retired(self.directory.clone(), self.replica);
                 let Err(error) = tokio::select! {
                     biased;
-                    result = self.send_frames(stream) => result,
+                    result = self.send_frames(stream, version) => result,
                     result = retirement => result,
                 };
                 tracing::info!(self.replica, %error, "the connection to a replica ended");
+                ports.send(NodeInput::PeerVersion(self.replica, None));
                 ports.send(NodeInput::Disconnected(self.replica));
             }
             while self.frames.try_recv().is_ok() {}
@@ -187,17 +192,24 @@ impl Dialer {
         }
     }
 
-    async fn connect(&self, address: SocketAddr) -> io::Result<client::TlsStream<TcpStream>> {
+    async fn connect(
+        &self,
+        address: SocketAddr,
+    ) -> io::Result<(client::TlsStream<TcpStream>, ProtocolVersion)> {
         let stream = configure_socket(TcpStream::connect(address).await?)?;
         let mut stream = self.connector.connect(self.server_name.clone(), stream).await?;
+        let version = ProtocolVersion::list_supported()
+            .find(|&version| stream.get_ref().1.alpn_protocol() == Some(&format_alpn_name(version)))
+            .ok_or_else(|| io::Error::other("the peer selected no protocol version"))?;
         stream.write_u32_le(self.announcement.len() as u32).await?;
         stream.write_all(self.announcement.as_bytes()).await?;
-        stream.flush().await.map(|()| stream)
+        stream.flush().await.map(|()| (stream, version))
     }
 
     async fn send_frames(
         &mut self,
         stream: client::TlsStream<TcpStream>,
+        version: ProtocolVersion,
     ) -> io::Result<Infallible> {
         let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
         loop {
@@ -207,7 +219,8 @@ impl Dialer {
                 // The peer sends nothing, so a read ends only with the connection.
                 read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
             }
-            for frame in frames.drain(..).map(Queued::into_input) {
+            let is_supported = |frame: &Vec<u8>| ProtocolVersion::of_encoding(frame) <= version;
+            for frame in frames.drain(..).map(Queued::into_input).filter(is_supported) {
                 stream.write_u32_le(frame.len() as u32).await?;
                 stream.write_all(&frame).await?;
             }
@@ -287,6 +300,11 @@ async fn wait_until_retired(
 ) -> io::Result<Infallible> {
     _ = directory.wait_for(|directory| directory.is_retired(replica)).await;
     Err(io::Error::other(format!("replica {replica} was removed from the region")))
+}
+
+/// Protocol version 1 was released under the name `zledger-peer/2`.
+fn format_alpn_name(ProtocolVersion(version): ProtocolVersion) -> Vec<u8> {
+    format!("zledger-peer/{}", version + 1).into_bytes()
 }
 
 fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {

@@ -7,7 +7,7 @@ use crossbeam_channel::Sender;
 use tokio::runtime::Runtime;
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
-use zledger_types::{Genesis, Lane, RegionId, Signer};
+use zledger_types::{Genesis, Lane, ProtocolVersion, RegionId, Signer};
 use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
 
 use crate::queue::Queued;
@@ -49,6 +49,7 @@ pub(crate) fn start(
         listen: config.wan_address,
         region: signer.region.0,
         replica: signer.replica,
+        max_version: ProtocolVersion::LATEST.0,
         peers: peers.collect::<anyhow::Result<_>>()?,
         client_tls: config.load_client_tls()?,
         server_tls: config.load_server_tls()?,
@@ -78,7 +79,7 @@ pub(crate) fn execute_command(wan: &Wan, command: WanCommand) {
                 Lane::Bulk => zledger_wan::Lane::Bulk,
                 Lane::Background => zledger_wan::Lane::Background,
             };
-            wan.send(region.0, lane, payload);
+            wan.send_versioned(region.0, lane, ProtocolVersion::of_encoding(&payload).0, payload);
         }
     }
 }

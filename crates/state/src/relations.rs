@@ -35,7 +35,7 @@ impl Relations {
             global: GlobalState::default(),
             checkpoint_tree: Frontier::default(),
             readable_checkpoint: 0,
-            administration: Arc::default(),
+            administration: Arc::new(Administration::new(genesis)),
             membership: Arc::new(Membership::new(genesis, region)),
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Currency, Genesis, Totals};
+use zledger_types::{AccountId, Currency, Genesis, ProtocolVersion, Totals};
 
 use crate::Ledger;
 use crate::accounts::{Accounts, PAGE_SIZE, Row};
@@ -41,6 +41,10 @@ struct Summary {
 
 impl Format for Summary {
     const TAG: Tag = Tag::Snapshot;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.relations.administration.protocol_version
+    }
 }
 
 /// Rows of one range, in opening order.

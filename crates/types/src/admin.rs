@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CredentialId, Credentials, Directory, DirectoryChange, Genesis, IssuedCredential, LinkSettings,
-    Reason, RegionId, TransferId,
+    ProtocolVersion, Reason, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -58,9 +58,27 @@ pub enum AdminAction {
     ChangeMembers(crate::MemberChange),
     /// Records that the leader is to hand over to the voter with the index, or else to any.
     TransferLeadership(Option<u8>),
+    /// Raises [`Administration::protocol_version`], from the next event on.
+    ActivateProtocolVersion(ProtocolVersion),
 }
 
 impl AdminAction {
+    /// Returns the lowest version that has the action.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::SetLinkSettings(_)
+            | Self::LimitDrain { .. }
+            | Self::ResumeDrain(_)
+            | Self::IssueCredential { .. }
+            | Self::RevokeCredential(_)
+            | Self::ChangeDirectory(_)
+            | Self::ChangeMembers(_)
+            | Self::TransferLeadership(_) => ProtocolVersion::V1,
+            // A replica that does not support the version must not get past its activation.
+            Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
+        }
+    }
+
     /// Returns whether the action revokes a credential.
     pub fn is_revocation(&self) -> bool {
         matches!(self, Self::RevokeCredential(_) | Self::IssueCredential { replaces: Some(_), .. })
@@ -78,6 +96,7 @@ impl AdminAction {
             Self::IssueCredential { .. } => "rotate_credential",
             Self::RevokeCredential(_) => "revoke_credential",
             Self::ChangeDirectory(_) => "change_directory",
+            Self::ActivateProtocolVersion(_) => "activate_protocol_version",
         }
     }
 }
@@ -100,7 +119,11 @@ impl DrainLimit {
 }
 
 /// The part of a region's replicated state that [`AdminAction`]s change.
+///
+/// The fields after `protocol_version` are stored only from version 2 on, and so must keep their
+/// defaults until then.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Administration {
     /// The height of the last command that took effect, or 0.
     pub changed_height: u64,
@@ -112,6 +135,8 @@ pub struct Administration {
     pub credentials: Credentials,
     /// `None` until its first change. Use [`Self::get_directory`].
     pub directory: Option<Arc<Directory>>,
+    /// The version whose rules execution follows.
+    pub protocol_version: ProtocolVersion,
 }
 
 /// The block in which a command is executed.
@@ -137,12 +162,22 @@ impl AdminContext<'_> {
 }
 
 impl Administration {
+    /// Returns the state before the first block.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { protocol_version: genesis.protocol_version(), ..Self::default() }
+    }
+
     /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
     /// does not panic on any input.
     pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
         require(
             !self.credentials.revoked.contains_key(&request.operator),
             Reason::CredentialRevoked,
+        )?;
+        let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
+        require(
+            is_activation || request.action.get_version() <= self.protocol_version,
+            Reason::InvalidCommand,
         )?;
         let mut next = Self { changed_height: context.height, ..self.clone() };
         match &request.action {
@@ -177,6 +212,10 @@ impl Administration {
                 let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
                 changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
                 next.directory = Some(Arc::new(directory));
+            }
+            &AdminAction::ActivateProtocolVersion(version) => {
+                require(version >= self.protocol_version, Reason::InvalidCommand)?;
+                next.protocol_version = version;
             }
         }
         Ok(next)

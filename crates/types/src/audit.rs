@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    BlockHeader, Checkpoint, Event, Genesis, Hash, RegionId, ReplicaSignature, SignatureError,
-    TreeHead,
+    BlockHeader, Checkpoint, Event, Genesis, Hash, ProtocolVersion, RegionId, ReplicaSignature,
+    SignatureError, TreeHead,
 };
 
 /// One of the two append-only trees that a region keeps.
@@ -95,6 +95,11 @@ pub struct BlockPage<'a>(pub Vec<ExportedBlock<'a>>);
 
 impl Format for BlockPage<'_> {
     const TAG: Tag = Tag::BlockPage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        let events = self.0.iter().flat_map(|block| &block.events);
+        ProtocolVersion::find_highest(events.map(Event::get_version))
+    }
 }
 
 /// Consecutive checkpoints.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    Alarm, CertifiedHead, GlobalEntry, Hash, HoldParcel, LinkState, OutcomeParcel, RegionId,
-    Request, TreeHead,
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldParcel, LinkState, OutcomeParcel, ProtocolVersion,
+    RegionId, Request, TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -25,6 +25,13 @@ pub struct Block {
 
 impl Format for Block {
     const TAG: Tag = Tag::Block;
+
+    fn get_version(&self) -> ProtocolVersion {
+        let commands = self.commands.iter().map(Command::get_version);
+        ProtocolVersion::find_highest(
+            self.requests.iter().map(Request::get_version).chain(commands),
+        )
+    }
 }
 
 /// A write that the region's own leader originates. A stale or repeated one has no effect.
@@ -39,6 +46,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns the lowest version that has the command.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::DeliverHolds(_, parcel) => parcel.get_version(),
+            Self::DeliverOutcomes(_, parcel) => parcel.get_version(),
+            Self::Control(control) => control.get_version(),
+        }
+    }
+
     /// Returns the cost of ordering and executing the command, in units of one transfer.
     pub fn get_weight(&self) -> usize {
         match self {
@@ -88,6 +104,23 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
+}
+
+impl Control {
+    /// Returns the lowest version that has the command.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::RecordHeads { .. }
+            | Self::SetLinkState(..)
+            | Self::WriteGlobalLog { .. }
+            | Self::CommitGlobalLog(_)
+            | Self::SetReadableCheckpoint(_)
+            | Self::RaiseAlarm(_)
+            | Self::RecordAttestation(_)
+            | Self::SetGlobalBase(_)
+            | Self::RecordMemberSet(_) => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::head::can_extend;
-use crate::{Currency, Head, Reason, RegionId, Tally, Transfer, TreeHead};
+use crate::{Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead};
 
 /// The largest number of holds or outcomes in one parcel.
 pub const MAX_PARCEL_SIZE: usize = 256;
@@ -49,6 +49,10 @@ impl HoldParcel {
 
 impl Format for HoldParcel {
     const TAG: Tag = Tag::HoldParcel;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
+    }
 }
 
 /// Decisions on consecutive holds. Every hold that `refusals` does not list was credited.

@@ -1,11 +1,13 @@
 //! The canonical encoding: a format tag, a version byte, then the value in the postcard format.
 //!
 //! The tag separates the domains of hashes and signatures, so that bytes of one format are never
-//! valid in another.
+//! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zledger_merkle::{Hash, hash_leaf};
+
+use crate::ProtocolVersion;
 
 /// The first byte of every encoded value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,12 +65,16 @@ pub enum Tag {
 pub trait Format: Serialize {
     /// Identifies the type.
     const TAG: Tag;
-    /// The only version that this build reads and writes.
-    const VERSION: u8 = 1;
+
+    /// Returns the lowest version that can represent this value. A type overrides it once any of
+    /// its parts has a variant or a layout that version 1 lacks.
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V1
+    }
 
     /// Appends the encoding to `buffer`.
     fn encode_into(&self, buffer: &mut Vec<u8>) {
-        buffer.extend_from_slice(&[Self::TAG as u8, Self::VERSION]);
+        buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().0]);
         postcard::to_extend(self, buffer).expect("every format has sequences of known length");
     }
 
@@ -91,19 +97,22 @@ pub trait Format: Serialize {
     {
         let format = Self::TAG;
         match bytes {
-            [tag, version, body @ ..] if *tag == format as u8 && *version == Self::VERSION => {
-                postcard::from_bytes_exact(body)
-                    .map_err(|error| DecodeError::Malformed { format, cause: error.to_string() })
-            }
-            [tag, version, ..] if *tag == format as u8 => {
-                Err(DecodeError::Version { format, actual: *version, expected: Self::VERSION })
-            }
+            [tag, version, body @ ..] if *tag == format as u8 => match ProtocolVersion(*version) {
+                actual if actual > ProtocolVersion::LATEST => {
+                    Err(DecodeError::Version { format, actual })
+                }
+                ProtocolVersion(0) => {
+                    Err(DecodeError::Malformed { format, cause: "the version is 0".to_owned() })
+                }
+                _ => postcard::from_bytes_exact(body)
+                    .map_err(|error| DecodeError::Malformed { format, cause: error.to_string() }),
+            },
             _ => Err(DecodeError::Tag { format }),
         }
     }
 
-    /// Like [`Self::decode`], but also refuses the padded integers and unsorted maps that postcard
-    /// accepts, so that a verifier which hashes the received bytes reaches the same verdict.
+    /// Like [`Self::decode`], but also refuses padded integers, unsorted maps and any other version
+    /// than the value's own, so that a verifier which hashes the received bytes agrees.
     fn decode_canonical(bytes: &[u8]) -> Result<Self, DecodeError>
     where
         Self: DeserializeOwned,
@@ -123,14 +132,23 @@ pub trait Format: Serialize {
 pub enum DecodeError {
     #[error("the data does not start with the tag of a {format:?}")]
     Tag { format: Tag },
-    #[error("{format:?} format version {actual} is not supported; expected {expected}")]
-    Version { format: Tag, actual: u8, expected: u8 },
+    #[error(
+        "the {format:?} has protocol version {actual}, and this release supports up to {}; \
+         upgrade zledger",
+        ProtocolVersion::LATEST
+    )]
+    Version { format: Tag, actual: ProtocolVersion },
     #[error("malformed {format:?}: {cause}")]
     Malformed { format: Tag, cause: String },
 }
 
 impl From<DecodeError> for std::io::Error {
+    /// Data of a later release is not damaged, so nothing may be repaired or discarded for it.
     fn from(error: DecodeError) -> Self {
-        Self::new(std::io::ErrorKind::InvalidData, error)
+        let kind = match error {
+            DecodeError::Version { .. } => std::io::ErrorKind::Unsupported,
+            _ => std::io::ErrorKind::InvalidData,
+        };
+        Self::new(kind, error)
     }
 }

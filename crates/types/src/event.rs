@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{Control, Outcome, Reason, RegionId, Request, Transfer};
+use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
 
 /// A command together with its result. It borrows from its block where it can.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,17 @@ pub enum Event<'a> {
 
 impl Format for Event<'_> {
     const TAG: Tag = Tag::Event;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Request { request, .. } => request.get_version(),
+            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
+                transfer.get_version()
+            }
+            Self::Release { .. } => ProtocolVersion::V1,
+            Self::Control(control) => control.get_version(),
+        }
+    }
 }
 
 impl Event<'_> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{Format, Tag};
 use crate::{
     AccountId, BankId, EndorsedMemberSet, Hash, MAX_REGION_COUNT, MAX_REPLICA_COUNT, MemberHistory,
-    MemberSetError, PublicKey, RegionId, ReplicaSignature, SignatureError,
+    MemberSetError, ProtocolVersion, PublicKey, RegionId, ReplicaSignature, SignatureError,
 };
 
 const MAX_REGION_NAME_LENGTH: usize = 16;
@@ -22,6 +22,7 @@ const MAX_REGION_NAME_LENGTH: usize = 16;
 #[serde(into = "GenesisDocument", try_from = "GenesisDocument")]
 pub struct Genesis {
     id: Hash,
+    version: ProtocolVersion,
     regions: Vec<Region>,
     banks: BTreeSet<BankId>,
     members: MemberCache,
@@ -60,18 +61,35 @@ pub struct Region {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct GenesisDocument {
-    version: u8,
+    version: ProtocolVersion,
     regions: Vec<Region>,
 }
 
 impl Format for GenesisDocument {
     const TAG: Tag = Tag::Genesis;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
 }
 
 impl Genesis {
-    /// Validates `regions`.
+    /// Validates `regions`, for a ledger that starts at the latest protocol version.
     pub fn new(regions: Vec<Region>) -> Result<Self, GenesisError> {
-        GenesisDocument { version: GenesisDocument::VERSION, regions }.try_into()
+        Self::with_protocol_version(regions, ProtocolVersion::LATEST)
+    }
+
+    /// Validates `regions`, for a ledger that starts at `version`.
+    pub fn with_protocol_version(
+        regions: Vec<Region>,
+        version: ProtocolVersion,
+    ) -> Result<Self, GenesisError> {
+        GenesisDocument { version, regions }.try_into()
+    }
+
+    /// The version at which every region starts.
+    pub fn protocol_version(&self) -> ProtocolVersion {
+        self.version
     }
 
     /// The ledger id, to which every signature and chain is bound.
@@ -172,7 +190,7 @@ impl Genesis {
 
 impl From<Genesis> for GenesisDocument {
     fn from(genesis: Genesis) -> Self {
-        Self { version: Self::VERSION, regions: genesis.regions }
+        Self { version: genesis.version, regions: genesis.regions }
     }
 }
 
@@ -180,7 +198,7 @@ impl TryFrom<GenesisDocument> for Genesis {
     type Error = GenesisError;
 
     fn try_from(document: GenesisDocument) -> Result<Self, GenesisError> {
-        if document.version != GenesisDocument::VERSION {
+        if !document.version.is_supported() {
             return Err(GenesisError::Version(document.version));
         }
         if !(1..=MAX_REGION_COUNT).contains(&document.regions.len()) {
@@ -202,7 +220,7 @@ impl TryFrom<GenesisDocument> for Genesis {
         }
         let id = document.compute_hash();
         let members = MemberCache(RwLock::new(MemberHistory::new(id, &document.regions).into()));
-        Ok(Self { id, regions: document.regions, banks, members })
+        Ok(Self { id, version: document.version, regions: document.regions, banks, members })
     }
 }
 
@@ -216,8 +234,8 @@ fn is_region_name(name: &str) -> bool {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum GenesisError {
-    #[error("trust root version {0} is not supported; expected 1")]
-    Version(u8),
+    #[error("trust root version {0} is not supported; expected 1 to {latest}", latest = ProtocolVersion::LATEST)]
+    Version(ProtocolVersion),
     #[error("the region count is {0}; expected 1 to {MAX_REGION_COUNT}")]
     RegionCount(usize),
     #[error("the replica count is {0}; expected 1 to {MAX_REPLICA_COUNT}")]

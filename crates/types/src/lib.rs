@@ -9,6 +9,7 @@
 mod account;
 mod activity;
 mod admin;
+mod admin_encoding;
 mod alarm;
 mod audit;
 mod bank_flows;
@@ -34,6 +35,7 @@ mod reply;
 mod request;
 mod signing;
 mod time;
+mod version;
 mod view;
 
 pub use account::*;
@@ -66,5 +68,6 @@ pub use reply::*;
 pub use request::*;
 pub use signing::*;
 pub use time::*;
+pub use version::ProtocolVersion;
 pub use view::*;
 pub use zledger_merkle::{Hash, TreeHead};

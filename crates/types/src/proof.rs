@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeParcel};
+use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeParcel, ProtocolVersion};
 
 /// Proves a transfer's events against the root of the first `checkpoint.number` checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,10 @@ pub struct TransferProof {
 
 impl Format for TransferProof {
     const TAG: Tag = Tag::TransferProof;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(self.steps.iter().map(|step| step.event.get_version()))
+    }
 }
 
 /// Proves one event against a head of the region that `header` names.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{ProofError, verify_range};
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Event, Genesis, Hash, ReplicaSignature, SignatureError};
+use crate::{BlockHeader, Event, Genesis, Hash, ProtocolVersion, ReplicaSignature, SignatureError};
 
 /// Evidence for consecutive events of one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,10 @@ pub struct Receipt {
 
 impl Format for Receipt {
     const TAG: Tag = Tag::Receipt;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(self.events.iter().map(Event::get_version))
+    }
 }
 
 impl Receipt {

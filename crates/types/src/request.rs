@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AdminRequest, Amount, BankId, Currency, RequestKey, TransferId};
+use crate::{
+    AccountId, AdminRequest, Amount, BankId, Currency, ProtocolVersion, RequestKey, TransferId,
+};
 
 /// The largest number of items in one batch or bulk issuance.
 pub const MAX_BATCH_SIZE: usize = 8192;
@@ -29,6 +31,19 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns the lowest version that has the request.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Transfer(transfer) => transfer.get_version(),
+            Self::Administer(request) => request.action.get_version(),
+            Self::OpenAccount(..)
+            | Self::ChangeAccount(_)
+            | Self::Issue(_)
+            | Self::Redeem(_)
+            | Self::IssueBulk(_) => ProtocolVersion::V1,
+        }
+    }
+
     /// Returns the idempotency key. An opening has none, because repeating it is harmless.
     pub fn get_key(&self) -> Option<RequestKey> {
         match self {
@@ -104,6 +119,11 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Returns the lowest version that has the transfer.
+    pub fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V1
+    }
+
     /// Returns the idempotency key.
     pub fn get_key(&self) -> RequestKey {
         RequestKey { bank: self.debit_account.bank(), id: self.id }

@@ -21,6 +21,8 @@ pub struct WanConfig {
     pub region: u8,
     /// This replica's index in its region.
     pub replica: u8,
+    /// The highest version of the owner's messages. A session has the highest that both ends have.
+    pub max_version: u8,
     /// All other regions.
     pub peers: Vec<PeerRegion>,
     /// Must support TLS 1.3 and present this replica's certificate. Its ALPN list is replaced.

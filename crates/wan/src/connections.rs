@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use quinn::crypto::rustls::HandshakeData;
 use quinn::{Connecting, Connection, ConnectionId, Incoming};
 use rustls::pki_types::CertificateDer;
 
 use crate::PeerReplica;
-use crate::endpoint::Peer;
+use crate::endpoint::{ALPN_PREFIX, Peer};
 use crate::error::SessionError;
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
@@ -72,6 +73,12 @@ impl Connections {
         let remote_replica = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
         Ok(Self { remote_replica, control, outbound_bulk, inbound_bulk })
+    }
+
+    /// Returns the version that the handshake selected.
+    pub fn get_version(&self) -> Option<u8> {
+        let name = self.control.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
+        str::from_utf8(&name).ok()?.strip_prefix(ALPN_PREFIX)?.parse().ok()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> {

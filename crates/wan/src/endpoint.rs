@@ -17,8 +17,8 @@ use tokio::sync::{Semaphore, watch};
 use crate::congestion::RateControllerFactory;
 use crate::{Identify, RegionDirectory, StartError, WanConfig};
 
-/// Names the protocol and its version. Peers with another version fail the TLS handshake.
-const ALPN: &[u8] = b"zledger-wan/1";
+/// An ALPN name is this prefix and a version. Peers without a common one fail the TLS handshake.
+pub(crate) const ALPN_PREFIX: &str = "zledger-wan/";
 /// The largest UDP payload. A connection starts at QUIC's minimum of 1,200 bytes and probes up to
 /// this, because a tunnel such as WireGuard carries less.
 pub(crate) const MAX_DATAGRAM_BYTES: u16 = 1400;
@@ -55,8 +55,10 @@ pub(crate) struct Peer {
 }
 
 pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
-    config.client_tls.alpn_protocols = vec![ALPN.to_vec()];
-    config.server_tls.alpn_protocols = vec![ALPN.to_vec()];
+    // rustls selects the server's first name that the client offers.
+    let names = (1..=config.max_version).rev().map(|version| format!("{ALPN_PREFIX}{version}"));
+    config.server_tls.alpn_protocols = names.map(String::into_bytes).collect();
+    config.client_tls.alpn_protocols = config.server_tls.alpn_protocols.clone();
     let client_config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config.client_tls)?));
     let mut server_config =
         ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config.server_tls)?));

@@ -176,8 +176,13 @@ impl Wan {
     /// The session ends if `payload` exceeds [`MAX_MESSAGE_BYTES`], or if the lane would hold more
     /// than [`Lane::get_queue_limit`] unacknowledged bytes.
     pub fn send(&self, region: u8, lane: Lane, payload: Bytes) {
+        self.send_versioned(region, lane, 1, payload);
+    }
+
+    /// Like [`Self::send`], but drops the message if the session's version is below `version`.
+    pub fn send_versioned(&self, region: u8, lane: Lane, version: u8, payload: Bytes) {
         if let Some(link) = self.links.get(&region) {
-            link.send(lane, payload);
+            link.send(lane, version, payload);
         }
     }
 

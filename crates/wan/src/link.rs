@@ -48,8 +48,10 @@ struct SharedState {
 pub(crate) struct LinkHandle(Arc<Mutex<SharedState>>);
 
 impl LinkHandle {
-    pub fn send(&self, lane: Lane, payload: Bytes) {
-        if let Some(session) = &mut self.0.lock().session {
+    pub fn send(&self, lane: Lane, version: u8, payload: Bytes) {
+        if let Some(session) = &mut self.0.lock().session
+            && version <= session.version
+        {
             session.send(lane, payload);
         }
     }

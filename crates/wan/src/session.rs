@@ -39,6 +39,7 @@ impl AsRef<[u8]> for Delivery {
 pub(crate) struct SessionHandle {
     connections: Connections,
     remote_term: u64,
+    pub version: u8,
     outboxes: [Outbox; 3],
     /// Taken when a message is refused. Later ones are dropped, so that no lane has a gap.
     failure: Option<mpsc::Sender<SessionError>>,
@@ -116,6 +117,8 @@ impl Session {
         let handle = SessionHandle {
             connections: connections.clone(),
             remote_term: remote.term,
+            // QUIC fails a handshake that selects no ALPN name.
+            version: connections.get_version().unwrap_or(1),
             outboxes,
             failure: Some(failure_sender),
         };

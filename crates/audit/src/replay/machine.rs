@@ -46,7 +46,7 @@ impl Machine {
             global_log: GlobalLog::default(),
             keys: KeyRuns::default(),
             alarms: Vec::new(),
-            administration: Administration::default(),
+            administration: Administration::new(genesis),
             membership: Membership::new(genesis, region),
             last_hash: genesis.id(),
             time_ms: 0,

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, SignedStatement, Statement};
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedStatement, Statement};
 
 use super::accounts::Account;
 use super::machine::Machine;
@@ -36,6 +36,10 @@ pub struct RegionState {
 
 impl Format for RegionState {
     const TAG: Tag = Tag::ReplayState;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.machine.administration.protocol_version
+    }
 }
 
 pub struct RegionReplay {

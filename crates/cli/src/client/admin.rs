@@ -10,6 +10,7 @@ mod drain;
 mod link;
 mod members;
 mod show;
+mod version;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -50,6 +51,8 @@ enum Command {
     /// Issue, rotate, revoke and list client credentials
     #[command(subcommand)]
     Credential(credential::Command),
+    /// Switch to the formats and rules of a later protocol version, after an upgrade
+    ActivateVersion(version::Arguments),
 }
 
 /// Runs `zledger admin`.
@@ -67,6 +70,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
+            Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,
         }
     })

@@ -55,6 +55,7 @@ async fn is_session_opened(config: &ServerConfig, period: Duration) -> bool {
         listen: "127.0.0.1:0".parse().unwrap(),
         region: genesis.find_region(&config.region).unwrap().0,
         replica: config.replica,
+        max_version: 1,
         peers: vec![peer],
         client_tls: config.load_client_tls().unwrap(),
         server_tls: config.load_server_tls().unwrap(),

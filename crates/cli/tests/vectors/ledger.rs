@@ -71,8 +71,8 @@ fn create_genesis() -> Genesis {
         banks: banks.map(BankId).into(),
         replica_keys: (0..REPLICA_COUNT).map(|index| (&create_key(region, index)).into()).collect(),
     };
-    Genesis::new(vec![create_region(SG, "sg", [1, 2]), create_region(FRA, "fra", [17, 300])])
-        .unwrap()
+    let regions = vec![create_region(SG, "sg", [1, 2]), create_region(FRA, "fra", [17, 300])];
+    Genesis::with_protocol_version(regions, zledger_types::ProtocolVersion::V1).unwrap()
 }
 
 /// One request of every type other than a transfer, and a second currency.

@@ -62,6 +62,7 @@ impl Renderer {
             changed_height: administration.changed_height,
             link: render_link_settings(link),
             drain_limits: drain_limits.collect(),
+            protocol_version: administration.protocol_version.0,
         }
     }
 

@@ -5,7 +5,8 @@ use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
     AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
-    Genesis, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, RegionId, encoding::Format,
+    Genesis, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, ProtocolVersion, RegionId,
+    encoding::Format,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -47,6 +48,9 @@ impl Validator {
             api::AdminAction::TransferLeadership { replica } => {
                 AdminAction::TransferLeadership(replica)
             }
+            api::AdminAction::ActivateProtocolVersion { version } => {
+                AdminAction::ActivateProtocolVersion(validate_new_version(version)?)
+            }
             api::AdminAction::IssueCredential {
                 credential,
                 principal,
@@ -83,6 +87,14 @@ fn validate_drain_duration(duration_seconds: u32) -> Result<u64> {
         return Err(Error::for_invalid_field("duration_seconds", duration_seconds, detail));
     }
     Ok(duration_ms)
+}
+
+fn validate_new_version(number: u8) -> Result<ProtocolVersion> {
+    let (version, latest) = (ProtocolVersion(number), ProtocolVersion::LATEST);
+    (ProtocolVersion::V2..=latest).contains(&version).then_some(version).ok_or_else(|| {
+        let detail = format!("expected at least 2, and this replica supports up to {latest}");
+        Error::for_invalid_field("version", number, detail)
+    })
 }
 
 fn parse_enrollment(text: &str) -> Result<Box<Enrollment>> {

@@ -44,7 +44,7 @@ pub fn decode_block(entry: &Entry) -> io::Result<Block> {
         return Ok(Block::default());
     }
     Block::decode(&entry.payload).map_err(|error| match error {
-        DecodeError::Version { .. } => io::Error::new(io::ErrorKind::Unsupported, error),
+        DecodeError::Version { .. } => error.into(),
         _ => report_rewritten_block(entry.index, error),
     })
 }

@@ -1,11 +1,14 @@
 //! The node's inputs, and the messages between the nodes of one region.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Command, DiskAttestation, Position, ReplicaSignature, Request};
+use zledger_types::{
+    Command, DiskAttestation, Position, ProtocolVersion, ReplicaSignature, Request,
+};
 
 use super::MembershipInput;
 use super::pending::SubmitReply;
 use crate::executor::Query;
+use crate::message::find_entry_version;
 
 /// An input of [`Node`](super::Node).
 pub enum NodeInput {
@@ -13,6 +16,8 @@ pub enum NodeInput {
     Message(u8, NodeMessage),
     /// The connection with the replica closed.
     Disconnected(u8),
+    /// The connection to the replica has agreed on the version, or has ended.
+    PeerVersion(u8, Option<ProtocolVersion>),
     /// The write batches up to this number are durable.
     Persisted(u64),
     /// The executor has advanced.
@@ -100,4 +105,16 @@ pub enum NodeMessage {
     Attestation(Box<DiskAttestation>),
     /// A signature, for the leader, of the pending member set with the number.
     Endorsement(u32, Box<ReplicaSignature>),
+}
+
+impl NodeMessage {
+    pub(crate) fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Consensus(message) => find_entry_version(message.get_entries()),
+            Self::Forward { submission, .. } => {
+                ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
+            }
+            Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
+        }
+    }
 }

@@ -198,6 +198,9 @@ impl Actor for Node {
             NodeInput::Message(from, _) if self.context.is_suspended => {
                 self.context.heard_replicas.lock().insert(from);
             }
+            NodeInput::PeerVersion(replica, version) => {
+                self.context.peer_versions.set_version(replica, version);
+            }
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}
             NodeInput::Membership(input) => self.handle_membership_input(input, ports.now()),

@@ -77,6 +77,7 @@ impl Network {
             listen: route.target,
             region: id.0,
             replica: id.1,
+            max_version: 2,
             peers: vec![PeerRegion {
                 region: 1 - id.0,
                 bandwidth_mbit: 100,

@@ -9,7 +9,8 @@ from typing import TypeVar
 
 from .errors import InvalidReceiptError
 
-VERSION = 1
+FIRST_VERSION = 1
+LATEST_VERSION = 2
 HASH_BYTES = 32
 CONTINUATION_BIT = 0x80
 
@@ -25,8 +26,8 @@ class Tag(IntEnum):
     MEMBER_SET = 70
     ENDORSED_MEMBER_SET = 71
 
-    def encode_prefix(self) -> bytes:
-        return bytes([self, VERSION])
+    def encode_prefix(self, version: int = FIRST_VERSION) -> bytes:
+        return bytes([self, version])
 
 
 class Reader:
@@ -35,6 +36,11 @@ class Reader:
     def __init__(self, data: bytes) -> None:
         self._data = data
         self._offset = 0
+        self.version = FIRST_VERSION
+
+    def raise_version(self, version: int) -> None:
+        """Record that the value being read has a variant which `version` introduced."""
+        self.version = max(self.version, version)
 
     def read_bytes(self, count: int) -> bytes:
         start, self._offset = self._offset, self._offset + count
@@ -79,15 +85,24 @@ class Reader:
 
     def read_hashed(self, tag: Tag, read_item: Callable[[], Item]) -> tuple[Item, bytes]:
         """Return a nested value and its hash."""
-        start = self._offset
+        start, outer_version, self.version = self._offset, self.version, FIRST_VERSION
         item = read_item()
-        return item, hash_value(tag, self._data[start : self._offset])
+        digest = hash_value(tag, self._data[start : self._offset], self.version)
+        self.raise_version(outer_version)
+        return item, digest
 
-    def check_prefix(self, tag: Tag) -> None:
-        if (prefix := self.read_bytes(2)) != tag.encode_prefix():
-            raise InvalidReceiptError(f"unsupported tag and version {prefix.hex(' ')}")
+    def read_prefix(self, tag: Tag) -> int:
+        """Return the version that a top-level value states."""
+        actual_tag, version = self.read_bytes(2)
+        if actual_tag != tag:
+            raise InvalidReceiptError(f"the tag is {actual_tag}; expected {tag.value}")
+        if version > LATEST_VERSION:
+            raise InvalidReceiptError(f"protocol version {version} needs a later release of the SDK")
+        return version
 
-    def check_end(self) -> None:
+    def check_end(self, stated_version: int) -> None:
+        if stated_version != self.version:
+            raise InvalidReceiptError(f"the version is {stated_version}; expected {self.version}")
         if self._offset < len(self._data):
             raise InvalidReceiptError(f"bytes follow the last field, at offset {self._offset}")
 
@@ -97,9 +112,9 @@ def decode_base64(encoded: str, tag: Tag) -> Iterator[Reader]:
     """Provide a reader of a top-level value's fields, all of which the block must read."""
     try:
         reader = Reader(base64.b64decode(encoded, validate=True))
-        reader.check_prefix(tag)
+        version = reader.read_prefix(tag)
         yield reader
-        reader.check_end()
+        reader.check_end(version)
     except (ValueError, OverflowError) as error:
         raise InvalidReceiptError(f"malformed {tag.name.lower()}: {error}") from error
 
@@ -116,8 +131,8 @@ def encode_list(items: Sequence[bytes]) -> bytes:
     return encode_integer(len(items)) + b"".join(items)
 
 
-def hash_value(tag: Tag, fields: bytes) -> bytes:
-    return hashlib.sha256(b"\0" + tag.encode_prefix() + fields).digest()
+def hash_value(tag: Tag, fields: bytes, version: int = FIRST_VERSION) -> bytes:
+    return hashlib.sha256(b"\0" + tag.encode_prefix(version) + fields).digest()
 
 
 def compute_range_root(

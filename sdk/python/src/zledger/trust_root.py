@@ -38,7 +38,7 @@ class _Region(BaseModel):
 
 
 class _Genesis(BaseModel):
-    version: Literal[1]
+    version: Literal[1, 2]
     regions: list[_Region]
 
 
@@ -73,7 +73,7 @@ class TrustRoot:
         """Parse the contents of the file."""
         genesis = _Genesis.model_validate_json(document)
         regions = encode_list([region.encode_fields() for region in genesis.regions])
-        self.ledger_id = hash_value(Tag.GENESIS, bytes([genesis.version]) + regions)
+        self.ledger_id = hash_value(Tag.GENESIS, bytes([genesis.version]) + regions, genesis.version)
         self.region_names = [region.name for region in genesis.regions]
         self._lock = threading.Lock()
         # Each region's sets by number, each with the `previous` of its successor.

@@ -28,5 +28,6 @@ fn list_settings(settings: &Settings) -> Result<Vec<(String, String)>> {
     let thresholds = thresholds.map(|(name, value)| (format!("link.{name}"), value.to_string()));
     let limits = (settings.drain_limits.iter())
         .map(|(source, limit)| (format!("drain from {source}"), limit.to_string()));
-    Ok(thresholds.chain(limits).collect())
+    let version = ("protocol_version".to_owned(), settings.protocol_version.to_string());
+    Ok(thresholds.chain(limits).chain([version]).collect())
 }
