@@ -38,7 +38,13 @@ impl CheckpointChain {
             };
             certified.verify(genesis).map_err(|cause| {
                 let name = get_region_name(genesis, region);
-                reject(source, format!("has an uncertified head of {name}: {cause}"))
+                let finding = reject(source, format!("has an uncertified head of {name}: {cause}"));
+                // An honest `source` accepts retired keys until it knows the set that retires them.
+                let has_retired_keys = certified.verify_as_evidence(genesis).is_ok();
+                Box::new(Finding {
+                    region: finding.region.filter(|_| !has_retired_keys),
+                    ..*finding
+                })
             })?;
             find_head_fault(genesis, certified, previous).map_or(Ok(()), |it| Err(Box::new(it)))?;
             new_heads.push(certified.clone());

@@ -88,7 +88,9 @@ impl Cluster {
         match remote.attest(witnesses).await {
             Err(failure @ Failure::Incomplete(_)) => {
                 let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
-                let alarm = alarms.into_iter().find(|it| it.region == remote.get_region_name());
+                let alarm = alarms
+                    .into_iter()
+                    .find(|it| it.region.as_deref() == Some(remote.get_region_name()));
                 Err(alarm.map_or(failure, Failure::from))
             }
             result => result,

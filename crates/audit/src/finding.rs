@@ -28,6 +28,9 @@ pub enum FindingKind {
     HashMismatch,
     /// An event is not what the ledger's rules produce.
     RuleViolation,
+    /// Two regions have different checkpoints with one number. Both can be honest, because a third
+    /// that votes twice causes the same.
+    DivergedCheckpoints,
 }
 
 impl fmt::Display for FindingKind {
@@ -36,11 +39,11 @@ impl fmt::Display for FindingKind {
     }
 }
 
-/// A fault of one region.
+/// A fault.
 #[derive(Clone, Debug, Serialize)]
 pub struct Finding {
-    /// The region at fault.
-    pub region: String,
+    /// The region at fault, or `None` if what was observed does not identify it.
+    pub region: Option<String>,
     /// The type of fault.
     pub kind: FindingKind,
     /// What was observed.
@@ -58,8 +61,13 @@ impl Finding {
         kind: FindingKind,
         detail: impl fmt::Display,
     ) -> Self {
-        let region = get_region_name(genesis, region).to_owned();
-        Self { region, kind, detail: detail.to_string(), evidence: None }
+        let region = Some(get_region_name(genesis, region).to_owned());
+        Self { region, ..Self::unattributed(kind, detail) }
+    }
+
+    /// Returns a finding that accuses no region, and has no evidence.
+    pub(crate) fn unattributed(kind: FindingKind, detail: impl fmt::Display) -> Self {
+        Self { region: None, kind, detail: detail.to_string(), evidence: None }
     }
 
     /// Returns `None` if `evidence` proves no fault.
@@ -68,7 +76,8 @@ impl Finding {
     }
 
     /// Returns a finding if `alarm` proves nothing, and yet an honest `reporter` can have raised
-    /// it: about wrong channel totals, a gap between ranges, or its own lost member set.
+    /// it: about wrong channel totals, a gap between ranges, or a rollback that the region
+    /// found by itself.
     pub(crate) fn from_unproven_alarm(
         genesis: &Genesis,
         reporter: RegionId,
@@ -76,7 +85,13 @@ impl Finding {
     ) -> Option<Self> {
         let Err(AlarmError::Unproven(kind)) = alarm.verify(genesis) else { return None };
         let detail = match (kind, alarm.evidence.len(), alarm.region == reporter) {
-            (AlarmKind::Rollback, 0, true) => "it reports that it lost a member set".to_owned(),
+            (AlarmKind::Rollback, 0, true) => {
+                "it reports that it lost a member set or a certified head".to_owned()
+            }
+            (AlarmKind::Rollback, 0, false) => format!(
+                "{} reports that the region admitted a rollback; either region may be at fault",
+                get_region_name(genesis, reporter)
+            ),
             (AlarmKind::InvalidHead, 1, false) => format!(
                 "{} reports that the head at height {} contradicts the parcels that it received; \
                  either region may be at fault",
@@ -92,24 +107,31 @@ impl Finding {
 impl From<EvidenceDocument> for Finding {
     fn from(document: EvidenceDocument) -> Self {
         let Verdict { region, other_region, kind, detail } = document.verdict.clone();
-        let detail = match other_region {
-            Some(other) => format!("{region} and {other} disagree: {detail}"),
-            None => detail,
-        };
-        Self { region, kind, detail, evidence: Some(document) }
+        let evidence = Some(document);
+        match other_region {
+            Some(other) => {
+                let detail = format!("{region} and {other} disagree: {detail}");
+                Self { evidence, ..Self::unattributed(FindingKind::DivergedCheckpoints, detail) }
+            }
+            None => Self { region: Some(region), kind, detail, evidence },
+        }
     }
 }
 
 impl fmt::Display for Finding {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} in region {}: {}", self.kind, self.region, self.detail)
+        let Self { kind, detail, .. } = self;
+        match &self.region {
+            Some(region) => write!(formatter, "{kind} in region {region}: {detail}"),
+            None => write!(formatter, "{kind}, with no region identified as the cause: {detail}"),
+        }
     }
 }
 
 /// The reason why a check did not pass.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    /// A region is at fault.
+    /// There is a fault.
     #[error("{0}")]
     Finding(Box<Finding>),
     /// The check could not be completed, which accuses nobody.

@@ -115,35 +115,48 @@ impl Remote {
         Ok(Arc::new(certified))
     }
 
-    /// Returns the faults that the replica reports, and none if it does not answer. It needs
-    /// evidence to accuse another region, but not its own. An alarm whose evidence this credential
-    /// may not read accuses neither.
+    /// Returns the faults that the replica reports, and none if it does not answer.
     pub async fn read_alarms(&self) -> Vec<Finding> {
-        let verify_alarm = |alarm: api::Alarm| {
-            if alarm.evidence.is_none() && &*alarm.region == self.get_region_name() {
-                let detail = format!("{} reports {:?}", self.describe_replica(), alarm.kind);
-                return Finding::new(&self.genesis, self.region, FindingKind::Alarm, detail);
-            }
-            let cause = match EvidenceDocument::from_alarm(&alarm, &self.genesis) {
-                Ok(document) => return document.into(),
-                Err(cause) => cause,
-            };
-            (alarm.evidence.and_then(|base64| decode_evidence(&base64).ok()))
-                .and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
-                .unwrap_or_else(|| self.describe_invalid_reply("an alarm", cause))
-        };
         let status = self.client.get_status(self.get_region_name()).await;
-        let alarms: Vec<_> = status
-            .into_iter()
-            .flat_map(|status| status.alarms)
-            .filter(|alarm| !alarm.is_evidence_withheld)
-            .collect();
-        if !alarms.is_empty()
-            && let Err(Failure::Finding(fork)) = self.update_member_sets().await
-        {
-            return vec![*fork];
+        let alarms = status.map(|status| status.alarms).unwrap_or_default();
+        if alarms.is_empty() {
+            return Vec::new();
         }
-        alarms.into_iter().map(verify_alarm).collect()
+        let has_member_sets = match self.update_member_sets().await {
+            Err(Failure::Finding(fork)) => return vec![*fork],
+            result => result.is_ok(),
+        };
+        alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets)).collect()
+    }
+
+    /// A replica needs evidence to accuse another region, but not its own. Evidence that is
+    /// withheld from this credential, or that may need an unknown member set, accuses neither.
+    fn verify_alarm(&self, alarm: &api::Alarm, has_member_sets: bool) -> Finding {
+        let (replica, reporter) = (self.describe_replica(), self.get_region_name());
+        if alarm.evidence.is_none() && !alarm.is_evidence_withheld && &*alarm.region == reporter {
+            let detail = format!("{replica} reports {:?}", alarm.kind);
+            return Finding::new(&self.genesis, self.region, FindingKind::Alarm, detail);
+        }
+        let cause = match EvidenceDocument::from_alarm(alarm, &self.genesis) {
+            Ok(document) => return document.into(),
+            Err(cause) => cause,
+        };
+        let decoded = alarm.evidence.as_deref().and_then(|base64| decode_evidence(base64).ok());
+        if let Some(finding) =
+            decoded.and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
+        {
+            return finding;
+        }
+        let obstacle = match (alarm.is_evidence_withheld, has_member_sets) {
+            (true, _) => "only the auditor and operator credentials may read",
+            (false, false) => "cannot be verified until the region serves its member sets",
+            (false, true) => return self.describe_invalid_reply("an alarm", cause),
+        };
+        let detail = format!(
+            "{replica} of {reporter} reports {:?} about {}, with evidence that {obstacle}",
+            alarm.kind, alarm.region
+        );
+        Finding::unattributed(FindingKind::Alarm, detail)
     }
 
     /// Adds the member sets that verify all that the region has signed so far.

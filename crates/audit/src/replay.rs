@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
 
@@ -136,6 +136,7 @@ pub fn replay_export(
     let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
     let regions = run_checks(statements, replay_region, &mut report.findings)?;
     if report.findings.is_empty() {
+        check_current_keys(genesis, &regions)?;
         compare_regions(CrossChecks { genesis, regions: &regions }, &mut report)?;
     }
     for RegionReplay { state, .. } in regions {
@@ -147,6 +148,20 @@ pub fn replay_export(
     report.resumed_event_count = resumed_event_count.into_inner();
     fs::remove_dir_all(&work_directory)?;
     Ok(report)
+}
+
+/// Verifies the statements again, with the member sets in the blocks. The manifest is not signed,
+/// so it can omit the set that retires a statement's key.
+fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
+    // A resumed replay has not executed the blocks with the earlier sets in this process.
+    for set in regions.iter().flat_map(|it| it.state.machine.membership.history.list_endorsed()) {
+        genesis.add_member_set(set)?;
+    }
+    regions.iter().try_for_each(|RegionReplay { statement, state, .. }| {
+        statement.verify(genesis).with_context(|| {
+            format!("the statement of {} is signed with a retired key", state.export.region)
+        })
+    })
 }
 
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {

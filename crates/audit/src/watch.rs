@@ -130,6 +130,7 @@ impl<'a> Round<'a> {
             join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
+            let result = result.and_then(|it| it.check_current_keys().map(|()| it));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
             report.replica_count = observation.replica_count;
@@ -140,8 +141,8 @@ impl<'a> Round<'a> {
         observations
     }
 
-    /// Evidence of two global trees convicts one of two regions. The findings name the region that
-    /// disagrees with the most others, or several if they tie.
+    /// Reports each pair of regions whose trees differ. The region that disagrees with all others
+    /// need not be at fault: it is the honest one if a third region voted on both sides.
     async fn compare_checkpoint_trees(
         &mut self,
         observations: &[Observation<'_>],
@@ -151,29 +152,21 @@ impl<'a> Round<'a> {
             witnesses[observation.remote.region.index()] =
                 vec![Witness::Statement(observation.statement)];
         }
-        let genesis = self.cluster.genesis();
-        let mut disagreements = vec![BTreeMap::new(); witnesses.len()];
+        let mut disagreements = BTreeMap::new();
         for Observation { remote, statement, .. } in observations {
-            for other in genesis.region_ids().filter(|other| *other != remote.region) {
+            let regions = self.cluster.genesis.region_ids();
+            for other in regions.filter(|other| *other != remote.region) {
                 let claims = &witnesses[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
-                    Err(Failure::Finding(finding)) if finding.kind == FindingKind::Fork => {
-                        disagreements[remote.region.index()].insert(other, finding.clone());
-                        disagreements[other.index()].insert(remote.region, finding);
+                    Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
+                        let pair = (other.min(remote.region), other.max(remote.region));
+                        disagreements.entry(pair).or_insert(*it);
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
             }
         }
-        let max_count = disagreements.iter().map(BTreeMap::len).max();
-        for (region, findings) in genesis.region_ids().zip(disagreements) {
-            if Some(findings.len()) == max_count
-                && let Some(finding) = findings.into_values().next()
-            {
-                let region = get_region_name(genesis, region).to_owned();
-                self.findings.push(Finding { region, ..*finding });
-            }
-        }
+        self.findings.extend(disagreements.into_values());
     }
 
     async fn follow_checkpoints(

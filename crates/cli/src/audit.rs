@@ -114,9 +114,10 @@ struct TrustOptions {
 }
 
 impl TrustOptions {
-    fn load_genesis(&self) -> Result<Genesis> {
+    /// Also adds the member sets in `found_paths`.
+    fn load_genesis(&self, found_paths: &[PathBuf]) -> Result<Genesis> {
         let genesis = load_trust_root(&self.trust_root)?;
-        for path in &self.member_sets {
+        for path in self.member_sets.iter().chain(found_paths) {
             let document: MemberSets = zledger_config::read_json(path)?;
             zledger_audit::add_member_sets(&genesis, &document.sets)
                 .with_context(|| format!("the member sets in {} are invalid", path.display()))?;

@@ -160,7 +160,8 @@ impl CrossChecks<'_> {
         if has_head == Some(true) {
             return Ok(());
         }
-        if let Err(cause) = certified.verify(self.genesis) {
+        // An honest `recorder` accepts retired keys until it knows the set that retires them.
+        if let Err(cause) = certified.verify_as_evidence(self.genesis) {
             let detail = format!("block {recorded_at} has an uncertified head: {cause}");
             return Err(self.report_fault(recorder, FindingKind::RuleViolation, detail));
         }
@@ -191,9 +192,9 @@ impl CrossChecks<'_> {
         replays.sort_by_key(|replay| replay.statement.statement.checkpoints.size);
         let witness = Witness::Statement(replays[0].statement);
         let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, witness)?;
-        let other = get_region_name(self.genesis, other);
-        let detail = format!("its checkpoint {number} differs from that of {other}");
-        Ok(Finding { evidence, ..Finding::new(self.genesis, region, FindingKind::Fork, detail) })
+        let [region, other] = [region, other].map(|it| get_region_name(self.genesis, it));
+        let detail = format!("checkpoint {number} of {region} differs from that of {other}");
+        Ok(Finding { evidence, ..Finding::unattributed(FindingKind::DivergedCheckpoints, detail) })
     }
 
     fn report_fault(

@@ -28,6 +28,17 @@ impl Observation<'_> {
         let head = self.head.clone().map(Witness::Head);
         head.into_iter().chain([Witness::Statement(statement)]).collect()
     }
+
+    /// Verifies the signatures again, with the member sets that all regions have supplied since.
+    /// A region that lost a set, or a host that kept a retired key, does not supply that set.
+    pub fn check_current_keys(&self) -> Result<(), Failure> {
+        self.list_pins(self.statement).iter().try_for_each(|witness| {
+            witness.verify(&self.remote.genesis).map_err(|cause| {
+                let cause = format!("its key is retired at that height: {cause}");
+                self.remote.reject_reply(witness.describe(), cause)
+            })
+        })
+    }
 }
 
 /// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.

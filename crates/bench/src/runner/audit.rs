@@ -142,7 +142,8 @@ impl Runner {
 
     /// Keeps the first finding of each kind about each region.
     fn record_finding(&mut self, finding: Finding) {
-        self.monitor.add_alarm(&finding.region, &finding.kind.to_string());
+        let region = finding.region.as_deref().unwrap_or("unknown");
+        self.monitor.add_alarm(region, &finding.kind.to_string());
         let findings = &mut self.record.report.findings;
         if findings.iter().all(|it| (&it.region, it.kind) != (&finding.region, finding.kind)) {
             findings.push(finding);

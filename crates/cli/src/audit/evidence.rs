@@ -31,7 +31,7 @@ enum Input {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis()?;
+    let genesis = arguments.trust.load_genesis(&[])?;
     let (name, input) = (arguments.file.display(), open_input(&arguments.file)?);
     let input = serde_json::from_reader(input.take(MAX_DOCUMENT_BYTES))
         .with_context(|| format!("{name} is not an evidence file"))?;
@@ -40,13 +40,11 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         Input::Alarm(alarm) => EvidenceDocument::from_alarm(&alarm, &genesis),
     };
     let document = document.with_context(|| format!("the evidence in {name} is invalid"))?;
-    let verdict = &document.verdict;
-    match (arguments.json, &verdict.other_region) {
-        (true, _) => writeln!(output, "{}", json!({"ledger": genesis.id(), "findings": [verdict]})),
-        (false, None) => writeln!(output, "the evidence is valid: {} is at fault", verdict.region),
-        (false, Some(other)) => {
-            writeln!(output, "the evidence is valid: {} or {other} is at fault", verdict.region)
-        }
+    let findings = vec![Finding::from(document)];
+    match (arguments.json, &findings[0].region) {
+        (true, _) => writeln!(output, "{}", json!({"ledger": genesis.id(), "findings": findings})),
+        (false, Some(region)) => writeln!(output, "the evidence is valid: {region} is at fault"),
+        (false, None) => writeln!(output, "the evidence is valid, and accuses no single region"),
     }?;
-    Ok(vec![document.into()])
+    Ok(findings)
 }

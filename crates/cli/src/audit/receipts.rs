@@ -1,13 +1,14 @@
 //! `zledger audit verify-receipt`.
 
-use std::io::{Read, Write};
-use std::path::PathBuf;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use tokio::runtime::Runtime;
 use zledger_audit::{AuditError, Cluster, Failure, Finding, ReplyVerifier, SavedReply};
-use zledger_types::ReceiptError;
+use zledger_types::{Genesis, ReceiptError};
 
 use super::{
     ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
@@ -40,13 +41,16 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis()?;
+    let genesis = arguments.trust.load_genesis(&list_saved_member_sets(&arguments.file)?)?;
     let open_cluster = |path: &PathBuf| -> Result<_> {
         let cluster = arguments.connection.open_cluster(path, Some(genesis.clone()))?;
         Ok((cluster, create_runtime()?))
     };
     let chain = arguments.cluster.as_ref().map(open_cluster).transpose()?;
-    let scope = if chain.is_some() { "; all are in the present chain" } else { "" };
+    let scope = match chain {
+        Some(_) => "; all are in the present chain".to_owned(),
+        None => format!("; {}", describe_known_keys(&genesis)),
+    };
     let update = chain
         .as_ref()
         .map_or(Ok(()), |(cluster, runtime)| runtime.block_on(cluster.update_member_sets()));
@@ -62,6 +66,36 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         }
     }
     Ok(Vec::new())
+}
+
+/// Returns the files `REPLIES.member-sets-*.json`, which the SDK saves next to `replies_path`.
+fn list_saved_member_sets(replies_path: &Path) -> Result<Vec<PathBuf>> {
+    let Some(name) = replies_path.file_name().filter(|_| replies_path.is_file()) else {
+        return Ok(Vec::new());
+    };
+    let prefix = format!("{}.member-sets-", name.to_string_lossy());
+    let directory = replies_path.with_file_name(".");
+    let entries = fs::read_dir(&directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let mut entries = entries.with_context(|| format!("cannot list {}", directory.display()))?;
+    entries.retain(|entry| {
+        entry
+            .file_name()
+            .to_str()
+            .is_some_and(|it| it.starts_with(&prefix) && it.ends_with(".json"))
+    });
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
+}
+
+/// Offline, nothing shows whether a later set has retired a key.
+fn describe_known_keys(genesis: &Genesis) -> String {
+    let history = genesis.get_member_history();
+    let describe_set =
+        |it| format!("{} of {}", history.get_latest(it).number, genesis.get_region_name(it));
+    let sets: Vec<_> = genesis.region_ids().map(describe_set).collect();
+    format!(
+        "not checked: the present chain, and whether a key was retired after member set {}",
+        sets.join(", ")
+    )
 }
 
 /// Results that are valid offline, and are printed once the chain is known to contain them.

@@ -2,13 +2,16 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use zledger_audit::{Finding, WatchReport, WatchState, watch_once};
 
 use super::{ClusterOptions, create_runtime, get_evidence_path, save_evidence};
+
+/// `--once` repeats an incomplete round after this long, since an election ends within a second.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -23,7 +26,7 @@ pub struct Arguments {
     /// Where to write the evidence of a finding [default: the state file plus .evidence.json]
     #[arg(long, value_name = "OUT")]
     evidence: Option<PathBuf>,
-    /// Check once and exit
+    /// Check once and exit. Fails if a region cannot be checked within the timeout
     #[arg(long)]
     once: bool,
     /// The time between two rounds
@@ -41,6 +44,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         true => WatchState::load(&arguments.state, genesis)?,
         false => WatchState::new(genesis),
     };
+    let deadline =
+        Instant::now() + Duration::from_secs(arguments.cluster.connection.timeout.into());
     loop {
         let other_watchers = arguments.compare.iter().map(|path| WatchState::load(path, genesis));
         let other_watchers = other_watchers.collect::<Result<Vec<_>>>()?;
@@ -49,6 +54,12 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         if report.findings.is_empty() && has_answer {
             state.save(&arguments.state, genesis)?;
         }
+        let unchecked = list_unchecked_regions(&report);
+        let is_conclusive = unchecked.is_empty() || !report.findings.is_empty();
+        if arguments.once && !is_conclusive && Instant::now() + RETRY_DELAY < deadline {
+            std::thread::sleep(RETRY_DELAY);
+            continue;
+        }
         save_evidence(&report.findings, &get_evidence_path(&arguments.evidence, &arguments.state));
         match arguments.json {
             true => writeln!(output, "{}", serde_json::to_string(&report)?)?,
@@ -56,11 +67,16 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         }
         output.flush()?;
         if arguments.once || !report.findings.is_empty() {
-            ensure!(has_answer || !report.findings.is_empty(), "no region answered");
+            ensure!(is_conclusive, "these regions were not checked: {}", unchecked.join(", "));
             return Ok(report.findings);
         }
         std::thread::sleep(Duration::from_millis(arguments.interval_ms));
     }
+}
+
+fn list_unchecked_regions(report: &WatchReport) -> Vec<&str> {
+    let unchecked = report.regions.iter().filter(|(_, region)| region.unavailable.is_some());
+    unchecked.map(|(name, _)| name.as_str()).collect()
 }
 
 fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()> {

@@ -34,6 +34,17 @@ impl Chain {
         Arc::new(CertifiedHead { head, signatures })
     }
 
+    /// Returns member set 1, which replaces every key of the region above `height`.
+    pub fn retire_keys(&self, height: u64) -> Arc<EndorsedMemberSet> {
+        let first = self.genesis.get_member_history().get_chain(self.region)[0].set.clone();
+        let mut set = MemberSet { number: 1, height, ..first };
+        for (replica, member) in &mut set.members {
+            member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
+        }
+        let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
+        Arc::new(EndorsedMemberSet { set, signatures })
+    }
+
     pub fn build_tree(&self, tree: AuditTree) -> MemoryTree {
         MemoryTree::from_leaves(match tree {
             AuditTree::Blocks => self.blocks.iter().map(|it| it.header.compute_hash()).collect(),

@@ -50,6 +50,27 @@ fn bank_checks_its_receipts_against_the_chain() {
 }
 
 #[test]
+fn offline_check_uses_the_saved_member_sets_and_states_its_limit() {
+    let servers = start_with_receipts();
+    let verify_offline = || {
+        let mut zledger = std::process::Command::new(env!("CARGO_BIN_EXE_zledger"));
+        zledger.args(["audit", "verify-receipt", "replies", "--trust-root", "trust-root.json"]);
+        zledger.current_dir(servers.get_path("")).output().unwrap()
+    };
+    let summary = String::from_utf8(verify_offline().stdout).unwrap();
+    assert!(summary.contains("whether a key was retired after member set 0 of sg"), "{summary}");
+
+    let mut document =
+        json!(servers.runtime.block_on(servers.create_client().get_member_sets("sg")).unwrap());
+    document["sets"] =
+        json!([BASE64_STANDARD.encode(execute_rounds(1)[0].retire_keys(2).encode())]);
+    write_json(&servers.get_path("replies.member-sets-sg-1.json"), &document).unwrap();
+    let output = verify_offline();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && message.contains("signature"), "{message}");
+}
+
+#[test]
 fn contradicted_receipt_yields_evidence() {
     let servers = start_with_receipts();
     servers.serve_chains(&execute_forked_rounds(create_genesis(1), 8));

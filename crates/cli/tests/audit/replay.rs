@@ -157,7 +157,24 @@ fn other_global_log_is_detected() {
             }
         }
     });
-    expect_proven_fork(chains, "its checkpoint 8 differs");
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_success();
+    let kind = "diverged_checkpoints";
+    let run = servers.run_audit(&format!("{REPLAY} --evidence evidence"));
+    run.expect_unattributed(1, kind, "checkpoint 8 of fra differs");
+    servers.verify_evidence("evidence").expect_unattributed(1, kind, "up to checkpoint 8");
+}
+
+/// The manifest omits the set, and only the blocks of `fra` have it.
+#[test]
+fn export_that_is_signed_with_a_retired_key_is_refused() {
+    let endorsed = execute_rounds(1)[0].retire_keys(2);
+    let run = replay_edited(|region, round, block| {
+        if (region, round) == (FRA, 8) && !block.requests.is_empty() {
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
+        }
+    });
+    run.expect_error("the statement of sg is signed with a retired key");
 }
 
 #[test]

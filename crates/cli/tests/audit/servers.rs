@@ -201,7 +201,8 @@ impl Backend for ChainBackend {
 
     fn get_membership(&self) -> Arc<Membership> {
         let chain = &self.lock_served().chain;
-        Arc::new(Membership::new(&chain.genesis, chain.region))
+        let history = MemberHistory::clone(&chain.genesis.get_member_history());
+        Arc::new(Membership { history, ..Membership::new(&chain.genesis, chain.region) })
     }
 
     async fn read_membership(&self) -> Answer<Arc<Membership>> {

@@ -28,6 +28,21 @@ fn expect_findings(servers: &Servers, regions: &[&str], kind: &str, text: &str) 
     assert_eq!(fs::read(servers.get_path("state")).ok(), state);
 }
 
+impl Run {
+    /// Requires `count` findings that accuse no region, each of `kind` and containing `text`.
+    #[track_caller]
+    pub fn expect_unattributed(&self, count: usize, kind: &str, text: &str) {
+        assert_eq!(self.status, 3, "{self:?}");
+        let report: Value = serde_json::from_str(self.stdout.lines().last().unwrap()).unwrap();
+        let findings = report["findings"].as_array().unwrap();
+        assert_eq!(findings.len(), count, "{self:?}");
+        for finding in findings {
+            assert!(finding["region"].is_null() && finding["kind"] == kind, "{self:?}");
+            assert!(finding["detail"].as_str().unwrap().contains(text), "{self:?}");
+        }
+    }
+}
+
 fn start_and_pin(round_count: u8) -> Servers {
     let servers = Servers::start(execute_rounds(round_count));
     assert_eq!(run_watch(&servers, "").expect_success()["checkpoint"], round_count);
@@ -39,14 +54,21 @@ fn repeat_signature(certified: &mut Option<Arc<CertifiedHead>>) {
     signatures[1] = signatures[0];
 }
 
-#[test]
-fn round_completes_if_the_first_replica_hangs() {
-    let (servers, listener) = (start_and_pin(2), TcpListener::bind("127.0.0.1:0").unwrap());
+/// Replaces the first replica of `fra` by a socket that never answers.
+fn make_first_replica_hang(servers: &Servers) -> TcpListener {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let path = servers.get_path("cluster.json");
     let mut file = ClusterFile::load(&path).unwrap();
     file.regions.get_mut("fra").unwrap().replicas[0].url =
         format!("https://{}", listener.local_addr().unwrap());
     file.save(&path).unwrap();
+    listener
+}
+
+#[test]
+fn round_completes_if_the_first_replica_hangs() {
+    let servers = start_and_pin(2);
+    let _listener = make_first_replica_hang(&servers);
     let report = run_watch(&servers, "--timeout 2").expect_success();
     assert_eq!(report["regions"]["fra"]["replica_count"], 2, "{report}");
 }
@@ -147,7 +169,7 @@ fn pinned_checkpoint_survives_every_rewritten_offer() {
 }
 
 #[test]
-fn stale_replicas_and_unreachable_regions_are_not_findings() {
+fn unreachable_region_fails_a_single_round_and_is_no_finding() {
     let servers = start_and_pin(6);
     servers.serve_chains(&execute_rounds(8));
     let stale_chains = execute_rounds(2);
@@ -156,7 +178,9 @@ fn stale_replicas_and_unreachable_regions_are_not_findings() {
     drop(stale);
     servers.lock_replica(SG, 2).chain.head = stale_chains[0].head.clone();
     servers.edit_region(FRA, |served| served.has_quorum = false);
-    let report = run_watch(&servers, "").expect_success();
+    let run = run_watch(&servers, "--timeout 1");
+    run.expect_error("these regions were not checked: fra\n");
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
     assert_eq!(
         (&report["checkpoint"], &report["regions"]["sg"]["replica_count"]),
         (&json!(8), &json!(2))
@@ -167,7 +191,7 @@ fn stale_replicas_and_unreachable_regions_are_not_findings() {
     servers.serve_chains(&execute_rounds(7)[1..2]);
     expect_findings(&servers, &["fra"], "rollback", "a certified head");
     (0..3).for_each(|it| servers.edit_region(RegionId(it), |served| served.has_quorum = false));
-    run_watch(&servers, "").expect_error("no region answered");
+    run_watch(&servers, "--timeout 1").expect_error("were not checked: fra, sg, va");
 }
 
 #[test]
@@ -179,12 +203,12 @@ fn one_replica_with_another_history_is_found_without_a_pin() {
 }
 
 #[test]
-fn region_with_another_global_tree_is_named() {
+fn region_with_another_global_tree_is_not_accused() {
     let servers = Servers::start(execute_rounds(6));
     servers.serve_chains(&execute_forked_rounds(create_genesis(1), 6)[1..2]);
-    expect_findings(&servers, &["fra"], "fork", "up to checkpoint 6");
-    let verdict = servers.verify_evidence("state.evidence.json");
-    assert!(verdict.status == 3 && verdict.stdout.contains("other_region"), "{verdict:?}");
+    run_watch(&servers, "").expect_unattributed(2, "diverged_checkpoints", "up to checkpoint 6");
+    let run = servers.verify_evidence("state.evidence.json");
+    run.expect_unattributed(1, "diverged_checkpoints", "fra");
 }
 
 #[test]
@@ -257,5 +281,46 @@ fn alarm_that_only_its_finder_can_check_does_not_convict_the_finder() {
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm.clone())];
     expect_findings(&servers, &["fra"], "alarm", "lost a member set");
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(Alarm { region: SG, ..alarm })];
-    expect_findings(&servers, &["fra"], "invalid_reply", "an alarm from replica 1");
+    expect_findings(&servers, &["sg"], "alarm", "fra reports that the region admitted");
+}
+
+#[test]
+fn alarm_that_cannot_be_verified_fails_the_round_and_accuses_no_region() {
+    let (servers, chain) = (start_and_pin(6), execute_rounds(6).remove(0));
+    let mut unknown_keys = chain.head.clone().unwrap();
+    Arc::make_mut(&mut unknown_keys).signatures[0].r[0] ^= 1;
+    let evidence = vec![chain.head.clone().unwrap(), unknown_keys];
+    let alarm = Alarm { region: SG, kind: AlarmKind::Fork, evidence, proof: None };
+    servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm.clone())];
+    servers.lock_replica(FRA, 1).refuses_member_sets = true;
+    run_watch(&servers, "--timeout 1").expect_unattributed(1, "alarm", "serves its member sets");
+
+    let (peer, stream, parcels) = (FRA, Stream::Holds, vec![Vec::new()]);
+    let proof = ParcelProof { peer, stream, first_index: 0, parcels, hashes: Vec::new() };
+    let alarm = Alarm { proof: Some(AlarmProof::Parcels(proof)), ..alarm };
+    servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm)];
+    servers.lock_replica(FRA, 1).refuses_member_sets = false;
+    run_watch(&servers, "--credential bank-1").expect_unattributed(1, "alarm", "may read");
+}
+
+/// `sg` goes on with keys that a set has retired, of which only `fra` knows.
+#[test]
+fn key_that_another_region_knows_as_retired_is_refused() {
+    let mut chains = execute_rounds(6);
+    let genesis = Genesis::clone(&chains[1].genesis);
+    genesis.add_member_set(&chains[0].retire_keys(2)).unwrap();
+    chains[1].genesis = Arc::new(genesis);
+    // A checkpoint would show the retired keys too.
+    for chain in &mut chains {
+        chain.checkpoints.clear();
+        let head = Head {
+            checkpoints: chain.build_tree(AuditTree::Checkpoints).head(),
+            ..chain.head.take().unwrap().head.clone()
+        };
+        chain.head = Some(chain.certify_head(head));
+    }
+    let servers = Servers::start(chains);
+    // The answers of `sg` then arrive before the set does.
+    let _listener = make_first_replica_hang(&servers);
+    run_watch(&servers, "--timeout 2").expect_findings(&["sg"], "invalid_reply", "");
 }
