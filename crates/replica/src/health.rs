@@ -75,6 +75,8 @@ pub struct Health {
     pub(crate) is_stopping: AtomicBool,
     min_available_bytes: u64,
     available_bytes: AtomicU64,
+    /// The damage count, and the monotonic time in milliseconds at which it was first seen.
+    latest_damage: Mutex<(u64, u64)>,
     pub(crate) scrub_pass_count: AtomicU64,
     /// Makes the executor take a snapshot at the next seal.
     pub(crate) needs_snapshot: AtomicBool,
@@ -98,6 +100,7 @@ impl Health {
             failure: OnceLock::new(),
             min_available_bytes: config.settings.min_available_bytes,
             available_bytes: disk.get_available_bytes()?.into(),
+            latest_damage: Mutex::default(),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
         };
@@ -197,7 +200,18 @@ impl Health {
         self.available_bytes.load(Ordering::Relaxed) < self.min_available_bytes
     }
 
-    pub(crate) fn get_status(&self) -> StorageStatus {
+    /// Returns the age of the latest damage. Damage has the time of the first call after it.
+    pub(crate) fn measure_damage_age_ms(&self, monotonic_ms: u64) -> Option<u64> {
+        let count = self.identity.lock().damage_count;
+        let mut latest = self.latest_damage.lock();
+        if latest.0 < count {
+            *latest = (count, monotonic_ms);
+        }
+        (count > 0).then(|| monotonic_ms.saturating_sub(latest.1))
+    }
+
+    pub(crate) fn get_status(&self, monotonic_ms: u64) -> StorageStatus {
+        let damage_age_ms = self.measure_damage_age_ms(monotonic_ms);
         let identity = self.identity.lock();
         StorageStatus {
             available_bytes: self.available_bytes.load(Ordering::Relaxed),
@@ -206,6 +220,7 @@ impl Health {
             scrub_pass_count: self.scrub_pass_count.load(Ordering::Relaxed),
             damage_count: identity.damage_count,
             last_damage: identity.last_damage.clone(),
+            damage_age_ms,
             quarantine: identity.quarantine.clone(),
         }
     }

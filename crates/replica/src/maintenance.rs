@@ -155,6 +155,7 @@ impl Actor for Maintenance {
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let start_us = ports.now().monotonic_us;
         self.context.health.measure_available_bytes()?;
+        self.context.health.measure_damage_age_ms(start_us / 1000);
         if start_us >= self.next_file_sync_us {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;

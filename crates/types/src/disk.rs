@@ -108,6 +108,8 @@ pub struct StorageStatus {
     pub damage_count: u64,
     /// The description of the latest damage.
     pub last_damage: Option<String>,
+    /// The time since the latest damage, or since the replica was opened if that is later.
+    pub damage_age_ms: Option<u64>,
     /// Present if the replica is quarantined.
     pub quarantine: Option<Quarantine>,
 }

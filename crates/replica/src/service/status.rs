@@ -46,7 +46,7 @@ impl<P: Ports> Service<P> {
             has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
-            storage: context.health.get_status(),
+            storage: context.health.get_status(now.monotonic_ms()),
             links: self.list_links(&view, head.as_ref(), now.unix_ms),
             alarms: alarms.collect(),
         }
