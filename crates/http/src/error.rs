@@ -57,6 +57,7 @@ impl From<ServiceError> for Error {
             ServiceError::Overloaded(_) => ProblemCode::Overloaded,
             ServiceError::Stopped(_) => ProblemCode::ChannelStopped,
             ServiceError::Revoked(_) => ProblemCode::Forbidden,
+            ServiceError::Unsupported(_) => ProblemCode::InvalidRequest,
             ServiceError::NotFound(_) => ProblemCode::NotFound,
             ServiceError::AmbiguousId(_) => ProblemCode::AmbiguousId,
         };

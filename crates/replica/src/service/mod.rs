@@ -13,6 +13,7 @@ mod proofs;
 mod reads;
 mod reconciliation;
 mod status;
+mod versions;
 mod writes;
 
 use std::io;

@@ -29,6 +29,7 @@ impl<P: Ports> Service<P> {
         let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
+            self.check_versions(&requests).await?;
             self.check_membership(&requests).await?;
             let positions = self
                 .record_requests(
