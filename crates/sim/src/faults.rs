@@ -73,6 +73,8 @@ pub(crate) enum FaultStep {
     BeginOutage,
     /// Sends an operator's command about members, and schedules the next.
     AdministerMembers,
+    /// Takes a step of a rolling upgrade, and schedules the next.
+    Upgrade,
 }
 
 impl World {
@@ -103,6 +105,7 @@ impl World {
                 self.elect_with_rollback(address, &stale)
             }
             FaultStep::AdministerMembers => self.administer_members(),
+            FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::BeginOutage => self.begin_outage(),
         }
     }

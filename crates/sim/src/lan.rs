@@ -58,8 +58,16 @@ impl World {
         if is_late {
             arrival_us += self.random.draw_logarithmic(MILLISECOND_US..=1000 * MILLISECOND_US);
         }
-        let input = Box::new(message.into_input(from.replica));
-        self.schedule_event(arrival_us, Event::Input(Address { replica: to, ..from }, input));
+        self.schedule_event(arrival_us, Event::Message(from, to, Box::new(message)));
+    }
+
+    /// The recipient's release counts as of the arrival, because it may have restarted since.
+    pub fn deliver_on_lan(&mut self, from: Address, to: u8, message: PeerMessage) {
+        let to = Address { replica: to, ..from };
+        match message.get_version() <= self.get_common_version(from, to) {
+            true => self.route_effect(to, message.into_input(from.replica)),
+            false => self.coverage.count(Counter::MessageAboveVersion),
+        }
     }
 
     /// Tells the other replicas that their connections with `address` have closed.

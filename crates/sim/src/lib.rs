@@ -26,6 +26,7 @@ mod planted;
 mod process;
 mod random;
 mod scenario;
+mod upgrade;
 mod wan;
 mod workload;
 mod world;

@@ -155,6 +155,7 @@ impl World {
         let height = process.replica.service.get_status().height;
         self.coverage.count_if(height > 0, Counter::SnapshotLoaded);
         Thread::ALL.into_iter().for_each(|thread| self.wake_thread(address, thread));
+        self.report_handshakes(address);
         Ok(())
     }
 
@@ -246,6 +247,7 @@ impl World {
         let Some(process) = self.machines[address].process.take() else { return false };
         process.clients.into_pending_jobs().for_each(|job| self.retry_job(job));
         self.deactivate_endpoint(address, false);
+        self.report_handshakes(address);
         true
     }
 }

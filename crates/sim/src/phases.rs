@@ -12,6 +12,7 @@ use crate::faults::FaultStep;
 use crate::machine::Address;
 use crate::process::Process;
 use crate::scenario::{HOUR_US, MILLISECOND_US, SECOND_US};
+use crate::upgrade::UpgradePlan;
 use crate::wan::WanEvent;
 use crate::workload::list_account_ids;
 use crate::world::{Event, World};
@@ -24,6 +25,10 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
         self.run_safety_phase()?;
+        let is_upgrading = self.scenario.upgrade_plan == UpgradePlan::Complete;
+        if is_upgrading {
+            self.finish_upgrade();
+        }
         if self.scenario.changes_members {
             self.settle_members()?;
         }
@@ -32,7 +37,13 @@ impl World {
             self.run_recovery()?;
             self.end_permanent_faults();
         }
-        self.run_recovery()
+        self.run_recovery()?;
+        if is_upgrading {
+            self.require_activation();
+            self.wait_for_replies("every region activates the protocol version")?;
+            self.run_recovery()?;
+        }
+        Ok(())
     }
 
     fn run_safety_phase(&mut self) -> Verdict {
@@ -47,6 +58,9 @@ impl World {
         self.schedule_event(first_fault_us, Event::Fault(FaultStep::Generate));
         if self.scenario.changes_members {
             self.schedule_event(SECOND_US, Event::Fault(FaultStep::AdministerMembers));
+        }
+        if self.scenario.upgrade_plan != UpgradePlan::None {
+            self.schedule_event(SECOND_US, Event::Fault(FaultStep::Upgrade));
         }
         if let Some(outage_us) = self.scenario.outage_us.clone() {
             self.schedule_event(outage_us.start, Event::Fault(FaultStep::BeginOutage));

@@ -9,6 +9,7 @@ use zledger_types::LinkSettings;
 use crate::PlantedBug;
 use crate::faults::FaultKind;
 use crate::random::Random;
+use crate::upgrade::UpgradePlan;
 
 pub(crate) const MILLISECOND_US: u64 = 1000;
 pub(crate) const SECOND_US: u64 = 1000 * MILLISECOND_US;
@@ -63,6 +64,7 @@ pub(crate) struct Scenario {
     pub changes_members: bool,
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
+    pub upgrade_plan: UpgradePlan,
     pub settings: Settings,
     /// The end of the safety phase.
     pub safety_end_us: u64,
@@ -112,6 +114,7 @@ impl Scenario {
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
             min_voter_count: choose_min_voter_count(seed, replica_count),
+            upgrade_plan: UpgradePlan::choose(seed),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),

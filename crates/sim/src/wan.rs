@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zledger_replica::{WanCommand, WanInput};
-use zledger_types::{MAX_REGION_COUNT, RegionId};
+use zledger_types::{MAX_REGION_COUNT, ProtocolVersion, RegionId};
 
 use crate::budget::WindowCounter;
 use crate::coverage::Counter;
@@ -110,6 +110,11 @@ impl World {
             WanCommand::Send(region, lane, payload) => {
                 self.record_trace(&payload);
                 let Some(id) = self.wan.find_end(address, region).map(|id| id ^ 1) else { return };
+                let version =
+                    self.wan.ends.get(&id).map(|end| self.get_common_version(address, end.address));
+                if version.is_some_and(|version| ProtocolVersion::of_encoding(&payload) > version) {
+                    return self.coverage.count(Counter::MessageAboveVersion);
+                }
                 let mut arrival_us = self.now_us + self.draw_wan_delay(address.region, region);
                 while self.draw_wan_loss() {
                     arrival_us += 2 * self.draw_wan_delay(address.region, region);

@@ -24,6 +24,7 @@ use crate::planted::Planted;
 use crate::process::Thread;
 use crate::random::Random;
 use crate::scenario::{MILLISECOND_US, Scenario};
+use crate::upgrade::UpgradeState;
 use crate::wan::{Wan, WanEvent};
 use crate::workload::{Workload, get_bank};
 use crate::{Options, Report, logs};
@@ -36,7 +37,9 @@ const DISTRUST_WORDS: [&str; 5] = ["dropp", "damaged", "discard", "cannot", "ski
 
 pub(crate) enum Event {
     Step(Address, Thread),
-    /// An input arrives from the region's network.
+    /// A message arrives at the replica with the index.
+    Message(Address, u8, Box<PeerMessage>),
+    /// Another input arrives from the region's network.
     Input(Address, Box<Effect>),
     Wan(WanEvent),
     Start(Address),
@@ -60,6 +63,7 @@ pub(crate) struct World {
     pub checker: Checker,
     pub coverage: Coverage,
     pub planted: Planted,
+    pub upgrade: UpgradeState,
     budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
@@ -80,6 +84,7 @@ impl World {
             workload: Workload::default(),
             checker: Checker::new(Arc::new(Genesis::clone(&genesis)), coverage.clone()),
             planted: Planted::new(options.planted_bug),
+            upgrade: UpgradeState::default(),
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
@@ -222,6 +227,7 @@ impl World {
         logs::set_current_step(self.now_us, address);
         match event {
             Event::Step(address, thread) => self.run_step(address, thread)?,
+            Event::Message(from, to, message) => self.deliver_on_lan(from, to, *message),
             Event::Input(address, input) => self.route_effect(address, *input),
             Event::Wan(event) => self.handle_wan_event(event),
             Event::Start(address) => self.start_process(address)?,
@@ -270,6 +276,7 @@ impl World {
         self.record_trace((address, thread, effects.len()));
         for effect in effects {
             self.observe_effect(address, &effect)?;
+            self.check_versions(address, &effect)?;
             self.trigger_fault(address, &effect);
             let effect = self.intercept_effect(address, effect);
             self.route_effect(address, effect);
@@ -360,7 +367,9 @@ fn create_cluster(scenario: &Scenario, random: &mut Random) -> (Arc<Genesis>, Ma
         banks: vec![get_bank(region)],
         replica_keys: keys.iter().map(PublicKey::from).collect(),
     });
-    let genesis = Genesis::new(regions.collect()).expect("the size is within the limits");
+    let version = scenario.upgrade_plan.get_initial_version();
+    let genesis = Genesis::with_protocol_version(regions.collect(), version)
+        .expect("the size is within the limits");
     let machines = genesis.region_ids().zip(keys).map(|(region, keys)| {
         let create_machine = |(replica, key)| {
             Machine::new(Signer { ledger: genesis.id(), region, replica, key }, random.draw_bytes())
