@@ -1,5 +1,5 @@
-# Prometheus rules for zledger. docs/runbook.md has an entry for each alert, and
-# checks/monitoring/alerts.test.yml has their tests. A `page` needs a person now; a `ticket` can wait.
+# Prometheus rules for zledger. docs/runbook.md has an entry for each alert.
+# A `page` needs a person now; a `ticket` can wait.
 groups:
   - name: zledger
     rules:
@@ -28,149 +28,184 @@ groups:
       - record: replica:zledger_disk_remaining_seconds:deriv30m
         expr: zledger_disk_headroom_bytes / (-deriv(zledger_disk_headroom_bytes[30m]) > 0)
 
+      # The alerts are generated from crates/console/src/conditions.
+
       - alert: ZledgerQuorumLost
-        expr: region:zledger_quorum_margin:sum < 0
+        expr: >-
+          region:zledger_quorum_margin:sum < 0 unless on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.region }} has no quorum of ready replicas, and refuses writes"
+          summary: >-
+            {{ $labels.region }} has no quorum of ready replicas, and refuses writes
           runbook: docs/runbook.md#zledgerquorumlost
 
       - alert: ZledgerQuorumMarginZero
-        expr: region:zledger_quorum_margin:sum == 0 and on (region) zledger_quorum_size > 1
+        expr: >-
+          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) zledger_quorum_size > 1
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "One more failure stops the writes of {{ $labels.region }}"
+          summary: >-
+            One more failure stops the writes of {{ $labels.region }}
           runbook: docs/runbook.md#zledgerquorummarginzero
 
       - alert: ZledgerReplicaDown
-        expr: up{job="zledger"} == 0 or zledger_ready == 0
+        expr: >-
+          up{job="zledger"} == 0 or zledger_ready == 0
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is unreachable or not ready"
+          summary: >-
+            {{ $labels.instance }} is unreachable or not ready
           runbook: docs/runbook.md#zledgerreplicadown
 
       - alert: ZledgerReplicaLag
-        expr: zledger_head_age_seconds > 10 and zledger_ready == 1
+        expr: >-
+          zledger_head_age_seconds > 10 and zledger_ready == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}"
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgerreplicalag
 
-      # It fires until the link has been out of autonomous mode for 15 minutes, so flapping is one
-      # incident. The direction is an annotation, because a changed label would page again.
       - alert: ZledgerLinkAutonomous
-        expr: |
-          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode="autonomous"}[15m])) == 1
+        expr: >-
+          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) zledger_link_blocked{cause="channel_stopped"} == 1
+        for: 0s
         labels: { severity: page }
         annotations:
           summary: >-
-            The link from {{ $labels.region }} to {{ $labels.peer }} failed
-            {{- range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.peer $labels.region | query }};
-            nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}
-            {{- range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.region $labels.peer | query }};
-            nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}.
-            Local settlement continues, and the ledger needs no action
+            The link from {{ $labels.region }} to {{ $labels.peer }} failed{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.peer $labels.region | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.region $labels.peer | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}. Local settlement continues, and the ledger needs no action
           runbook: docs/runbook.md#zledgerlinkautonomous
 
       - alert: ZledgerBacklogCount
-        expr: |
-          link:zledger_link_buffered_transfers:max
-          > min by (region, peer) (zledger_link_max_buffered_transfers) / 2
+        expr: >-
+          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.5
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit"
+          summary: >-
+            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
           runbook: docs/runbook.md#zledgerbacklogcount
 
-      # The limit is in major units of every currency. Set your own for each one.
       - alert: ZledgerBacklogValue
-        expr: |
-          max by (region, peer, currency) (
-            zledger_link_buffered_value and on (region, replica) zledger_leader == 1
-          ) > 1e9
+        expr: >-
+          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) zledger_leader == 1) > 1000000000
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: '{{ $labels.region }} holds {{ printf "%.0f" $value }} {{ $labels.currency }} for {{ $labels.peer }}'
+          summary: >-
+            {{ $labels.region }} holds {{ printf "%.0f" $value }} {{ $labels.currency }} for {{ $labels.peer }}
           runbook: docs/runbook.md#zledgerbacklogvalue
 
       - alert: ZledgerBacklogAge
-        expr: |
-          max by (region, peer) (
-            zledger_link_oldest_held_age_seconds and on (region, replica) zledger_leader == 1
-          ) > 3600
+        expr: >-
+          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) zledger_leader == 1) > 3600
+        for: 0s
         labels: { severity: ticket }
         annotations:
-          summary: "A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for {{ $value | humanizeDuration }}"
+          summary: >-
+            A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgerbacklogage
 
       - alert: ZledgerDrainSlow
-        expr: link:zledger_drain_remaining_seconds:deriv2m > 1800
+        expr: >-
+          link:zledger_drain_remaining_seconds:deriv2m > 1800
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 minutes to drain"
+          summary: >-
+            The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 minutes to drain
           runbook: docs/runbook.md#zledgerdrainslow
 
+      - alert: ZledgerDrainLimited
+        expr: >-
+          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) zledger_leader == 1)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            An operator has limited the transfers from {{ $labels.peer }} to {{ $labels.region }} to {{ $value }} a second
+          runbook: docs/runbook.md#zledgerdrainlimited
+
       - alert: ZledgerCheckpointStale
-        expr: min by (region) (zledger_checkpoint_age_seconds) > 60
+        expr: >-
+          min by (region) (zledger_checkpoint_age_seconds) > 60 or max by (region) (zledger_checkpoint) == 0
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old"
+          summary: >-
+            {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
           runbook: docs/runbook.md#zledgercheckpointstale
 
       - alert: ZledgerDiskLow
-        expr: zledger_disk_low == 1
+        expr: >-
+          zledger_disk_low == 1
+        for: 0s
         labels: { severity: page }
         annotations:
-          summary: "Replica {{ $labels.replica }} of {{ $labels.region }} is low on disk space, and refuses new cross-region transfers"
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} is low on disk space, and refuses new cross-region transfers
           runbook: docs/runbook.md#zledgerdisklow
 
       - alert: ZledgerDiskHeadroom
-        expr: zledger_disk_headroom_bytes < 10 * 2 ^ 30 unless zledger_disk_low == 1
+        expr: >-
+          zledger_disk_headroom_bytes < 10737418240 unless zledger_disk_low == 1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "Replica {{ $labels.replica }} of {{ $labels.region }} has {{ $value | humanize1024 }}B of disk headroom"
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} has {{ $value | humanize1024 }}B of disk headroom
           runbook: docs/runbook.md#zledgerdiskheadroom
 
       - alert: ZledgerDiskFilling
-        expr: replica:zledger_disk_remaining_seconds:deriv30m < 4 * 3600
+        expr: >-
+          replica:zledger_disk_remaining_seconds:deriv30m < 14400
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: "The disk of replica {{ $labels.replica }} of {{ $labels.region }} reaches its limit in {{ $value | humanizeDuration }}"
+          summary: >-
+            The disk of replica {{ $labels.replica }} of {{ $labels.region }} reaches its limit in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgerdiskfilling
 
       - alert: ZledgerStorageDamage
-        expr: increase(zledger_storage_damages_total[1h]) > 0
+        expr: >-
+          zledger_storage_damage_age_seconds < 3600 or increase(zledger_storage_damages_total[1h]) > 0 unless zledger_storage_damage_age_seconds
+        for: 0s
         labels: { severity: ticket }
         annotations:
-          summary: "Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files"
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
           runbook: docs/runbook.md#zledgerstoragedamage
 
       - alert: ZledgerCertificateExpiring
-        expr: zledger_certificate_expiry_timestamp_seconds{certificate=~"replica|authority"} - time() < 30 * 86400
+        expr: >-
+          zledger_certificate_expiry_timestamp_seconds{certificate=~"replica|authority"} - time() < 2592000
+        for: 0s
         labels: { severity: ticket }
         annotations:
-          summary: "The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}"
+          summary: >-
+            The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgercertificateexpiring
 
       - alert: ZledgerCredentialExpiring
-        expr: min by (certificate) (zledger_certificate_expiry_timestamp_seconds{certificate!~"replica|authority"}) - time() < 30 * 86400
+        expr: >-
+          min by (certificate) (zledger_certificate_expiry_timestamp_seconds{certificate!~"replica|authority"}) - time() < 2592000
+        for: 0s
         labels: { severity: ticket }
         annotations:
-          summary: "A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}"
+          summary: >-
+            A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgercredentialexpiring
 
       - alert: ZledgerTamperAlarm
-        expr: max by (region) (zledger_alarms) > 0
+        expr: >-
+          max by (region) (zledger_alarms) > 0
+        for: 0s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.region }} reports a fork, a rollback or a quarantined replica"
+          summary: >-
+            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
           runbook: docs/runbook.md#zledgertamperalarm

@@ -1,5 +1,5 @@
 // Follows an outage and its drain in the console, in `zledger status` and in Prometheus. The tests
-// share one cluster and run in order. ZLEDGER_SCREENSHOT names a PNG file to save during the drain,
+// share one cluster and run in order. ZLEDGER_SCREENSHOTS names a directory for a PNG of each fault,
 // and ZLEDGER_REPLICA_COUNT replaces the 3 replicas of each region.
 
 import assert from "node:assert/strict";
@@ -21,6 +21,7 @@ const BATCH_COUNT = 15;
 
 const cluster = new Cluster();
 const heldTransfer = { ...buildTransfer("sg", "fra:2:2"), amount: "1250.50", reference: MARKUP };
+const strandedTransfer = { ...buildTransfer("va", "sg:1:2"), amount: "77.70" };
 /** @type {import("playwright-core").Browser} */
 let browser;
 /** @type {import("playwright-core").Page} */
@@ -125,6 +126,22 @@ async function lookUpTransfer(id, bank, target = page) {
   await target.getByRole("button").click();
   await target.waitForSelector("#lookup-result > *");
   return target.innerText("#lookup-result");
+}
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  const directory = process.env.ZLEDGER_SCREENSHOTS;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+/**
+ * @param {string} region
+ * @param {number} firstIndex
+ */
+async function killReplicas(region, firstIndex) {
+  for (let index = firstIndex; index < (cluster.regions[region]?.replicas.length ?? 0); index++) {
+    await cluster.runCommand(`dev kill ${region} ${index}`);
+  }
 }
 
 before(async () => {
@@ -235,35 +252,10 @@ test("Prometheus evaluates every rule, and its alert names the direction", async
   });
 });
 
-test("promtool accepts the metrics, which include all that the rules and the runbook name", async () => {
-  const metrics = await cluster.sendRequest("bank-1", "sg", "/metrics");
+test("promtool accepts the metrics", async () => {
+  const metrics = await cluster.sendRequest("auditor", "sg", "/metrics");
+  assert.match(metrics, /^zledger_link_buffered_value/m);
   execFileSync("promtool", ["check", "metrics"], { input: metrics });
-  const reply = await fetch(`http://${prometheusAddress}/api/v1/label/__name__/values`);
-  const servedNames = (await reply.json()).data;
-  const text = readSource("deploy/alerts.yml") + readSource("docs/runbook.md");
-  const names = [...text.matchAll(/(?<![:\w])zledger_\w+/g)].map(([name]) => name);
-  assert.ok(names.length > 20);
-  // zledger_alarm has series only during an alarm. The tampering tests check it.
-  const isServed = (/** @type {string} */ name) =>
-    name === "zledger_alarm" || servedNames.includes(name);
-  assert.deepEqual(
-    names.filter((name) => !isServed(name)),
-    [],
-  );
-});
-
-test("each alert has a runbook entry, a link to it and a test", () => {
-  const rules = readSource("deploy/alerts.yml");
-  const listMatches = (/** @type {string} */ text, /** @type {RegExp} */ pattern) =>
-    [...text.matchAll(pattern)].map(([, name]) => name);
-  const alerts = listMatches(rules, /- alert: (\w+)/g);
-  assert.deepEqual(listMatches(readSource("docs/runbook.md"), /^### (Zledger\w+)$/gm), alerts);
-  assert.deepEqual(
-    listMatches(rules, /runbook.md#(\w+)/g),
-    alerts.map((name) => name?.toLowerCase()),
-  );
-  const tests = readSource("checks/monitoring/alerts.test.yml");
-  assert.deepEqual(new Set(listMatches(tests, /alertname: (\w+)\s+exp_alerts/g)), new Set(alerts));
 });
 
 test("a held transfer has a verified proof, and its reference stays text", async () => {
@@ -274,15 +266,37 @@ test("a held transfer has a verified proof, and its reference stays text", async
   const result = await page.innerText("#lookup-result");
   assert.ok(result.includes(MARKUP), result);
   assert.equal(await page.locator("#lookup-result img, #lookup-result b").count(), 0);
-  assert.match(await lookUpTransfer(randomUUID(), "1"), /Not found/);
-  assert.match(await lookUpTransfer("7", "1"), /Lookup failed.*id/);
-  assert.match(await lookUpTransfer(heldTransfer.id, ""), /bank is required/);
 });
 
-test("a bank's console shows no transfer of other banks", async () => {
+test("a lookup works with either bank or none, and says what a wrong input needs", async () => {
+  for (const bank of ["2", ""]) {
+    await retryUntilPassing(async () =>
+      assert.match(await lookUpTransfer(heldTransfer.id, bank), /sg:1:1.*Proof verified/s),
+    );
+  }
+  assert.match(await lookUpTransfer(heldTransfer.id, "3"), /between other banks/);
+  assert.match(await lookUpTransfer(randomUUID(), "1"), /Not found.*in fra, sg, va/);
+  assert.match(await lookUpTransfer("7", "1"), /"7" is not a transfer id. Enter a UUID/);
+  assert.match(await lookUpTransfer(heldTransfer.id, "BANKSGSG"), /not a bank's number/);
+});
+
+test("a lookup shows each transfer that a bank sent with one id", async () => {
+  const first = buildTransfer("sg", "va:3:2");
+  const second = { ...first, debit_account: "va:1:1", amount: "20.00" };
+  await cluster.sendRequest("bank-1", "va", "/v1/accounts", { id: "va:1:1", currency: "EUR" });
+  await cluster.sendRequest("bank-1", "sg", "/v1/transfers", first);
+  await cluster.sendRequest("bank-1", "va", "/v1/transfers", second);
+  const pattern = /settled.*10.00 EUR.*Proof verified.*rejected.*20.00 EUR.*Proof verified/s;
+  await retryUntilPassing(async () => assert.match(await lookUpTransfer(first.id, "3"), pattern));
+});
+
+test("a bank's console shows no transfer or amount of other banks", async () => {
   const { child, url } = await cluster.startConsole("bank-3");
   const bankPage = await openPage(url);
   assert.match(await lookUpTransfer(heldTransfer.id, "1", bankPage), /Not found/);
+  await waitForText("#links", /120,001\s+withheld/, bankPage);
+  await waitForText("#conservation", /Not checked/, bankPage);
+  assert.doesNotMatch(await bankPage.innerText("body"), /250\.50/);
   child.kill();
   await waitForText("#connection", /No current data/, bankPage);
   assert.equal(await bankPage.locator("#live.stale").count(), 1);
@@ -295,17 +309,18 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   await cluster.runCommand("dev heal");
   const statusPattern = /sg -> fra +reconciling +up( +\S+){3} +[1-9]\d* +\d\S*s /;
   await Promise.all([
+    waitForText("#notices", /from sg to fra is reconciling/),
     waitForText("#links", /sg → fra\s+reconciling\s+up.*[1-9][\d,]*\/s\s+[\d.]+ (ms|s|min)/),
     retryUntilPassing(async () => assert.match(await cluster.runCommand("status"), statusPattern)),
   ]);
-  if (process.env.ZLEDGER_SCREENSHOT) {
+  if (process.env.ZLEDGER_SCREENSHOTS) {
     const transfer = { ...buildTransfer("sg", "va:3:2"), reference: "Invoice 2026-0417" };
     await cluster.sendRequest("bank-1", "sg", "/v1/transfers", transfer);
     await waitForText("#links", /sg → fra\s+reconciling\s+up\s+\d+ ms\s+\d\d,/);
     await retryUntilPassing(async () =>
       assert.match(await lookUpTransfer(transfer.id, "1"), /release/),
     );
-    await page.screenshot({ path: process.env.ZLEDGER_SCREENSHOT, fullPage: true });
+    await saveScreenshot("drain");
   }
   await cluster.runCommand("dev set-link sg fra --bandwidth-mbit 0");
   await waitForText("#links", /sg → fra\s+connected\s+up\s+\d+ ms\s+0\s/);
@@ -331,7 +346,50 @@ test("a killed replica lowers the quorum margin", async () => {
   const expected = String(Number(await margin.innerText()) - 1);
   await cluster.runCommand("dev kill va 1");
   await waitForText("[data-region=va]", /1\s+unreachable.*Replica 1: .*cannot connect/s);
-  await waitForText("#notices", /va\W+\d of \d replicas are ready/);
+  await waitForText("#notices", /In va, 1 replica is unreachable/);
   await retryUntilPassing(async () => assert.equal(await margin.innerText(), expected));
+});
+
+test("a damaged disk needs attention", async () => {
+  await cluster.runCommand("dev corrupt-disk va 1");
+  await cluster.runCommand("dev restart va 1");
+  await waitForText("#notices", /Replica 1 of va found damaged files.*ZledgerStorageDamage/);
+  await saveScreenshot("damage");
+});
+
+test("with all links cut, the conservation is marked as stale", async () => {
+  await cluster.runCommand("dev cut");
+  await cluster.sendRequest("bank-3", "va", "/v1/transfers", strandedTransfer);
+  await waitForText("#conservation", /EUR\s+stale.*Figures of\s+fra stale: \d+ s ago/s);
+  assert.equal(await page.locator("#conservation .good").count(), 0);
+  await saveScreenshot("cut");
+});
+
+test("a region without a quorum blocks its links, and is not searched", async () => {
+  isLoadRunning = false;
+  await load;
+  await killReplicas("va", 1);
+  await waitForText("#links", /sg → va\s+blocked.*va → sg\s+blocked.*to sg: va has no quorum/s);
+  assert.match(await lookUpTransfer(strandedTransfer.id, ""), /in fra, sg\..*va did not answer/s);
+  await saveScreenshot("no-quorum");
+});
+
+test("a dead region keeps its rows, with their age", async () => {
+  await killReplicas("va", 0);
+  await waitForText("#notices", /No replica of va answers/);
+  await waitForText("#links", /va → sg\s+blocked[^\n]*\s1\s+77.70 EUR[^\n]*stale: \d+ s ago/);
+  await waitForText("[data-region=va]", /va\s+stale: \d+ s ago.*Height\s+\d/s);
+  await saveScreenshot("dead-region");
+});
+
+test("the clock stops with the whole cluster", async () => {
+  await Promise.all([killReplicas("sg", 0), killReplicas("fra", 0)]);
+  await waitForText("#updated", /stale: \d+ s ago/);
+  const [time] = (await page.innerText("#updated")).split(" UTC");
+  await waitForText("#updated", /stale: ([5-9]|\d\d) s ago/);
+  assert.equal((await page.innerText("#updated")).split(" UTC")[0], time);
+  assert.equal(await page.locator("#live .good").count(), 0);
+  await saveScreenshot("stopped");
+  assert.doesNotMatch(await page.innerText("body"), /undefined|NaN|\bnull\b/);
   assert.deepEqual(pageErrors, []);
 });

@@ -41,7 +41,7 @@ pub use reconciliation::{BankReport, ChannelReport, OldestHold, Reconciliation};
 pub use reconciliation::{RefundTally, ReportSource, Tally};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
 pub use statement_csv::{CsvEncoder, escape_formulas};
-pub use status::{Alarm, Link, LinkMode, ReplicaRole, Status, Storage};
+pub use status::{Alarm, Link, LinkBlocker, LinkMode, ReplicaRole, Status, Storage};
 pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
 pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};
 pub use uuid::Uuid;
@@ -73,6 +73,7 @@ display_as_json_name!(
     AccountStatus,
     Direction,
     EntryKind,
+    LinkBlocker,
     LinkMode,
     OutcomeStatus,
     ProblemCode,

@@ -59,6 +59,34 @@ pub struct Status {
     pub certificate_expiries: BTreeMap<String, Timestamp>,
 }
 
+impl Status {
+    /// Sets `blocked_by` of each link, from the alarms and the leader. The holds of a blocked link
+    /// wait in the outbox, so its mode is `autonomous`, whichever mode the region last recorded.
+    pub fn mark_blocked_links(&mut self) {
+        let is_stopped = |region: &RegionName| {
+            self.alarms.iter().any(|alarm| alarm.stops_region() && alarm.region == *region)
+        };
+        for (peer, link) in &mut self.links {
+            if is_stopped(&self.region) || is_stopped(peer) {
+                link.blocked_by = Some(LinkBlocker::ChannelStopped);
+            } else if self.leader.is_none() {
+                link.blocked_by = Some(LinkBlocker::NoLeader);
+            }
+            if link.blocked_by.is_some() {
+                link.mode = LinkMode::Autonomous;
+            }
+        }
+    }
+
+    /// Removes the amounts of money, from which one bank could read another's transfer.
+    pub fn withhold_amounts(&mut self) {
+        for link in self.links.values_mut() {
+            link.buffered_amounts.clear();
+            link.are_amounts_withheld = true;
+        }
+    }
+}
+
 /// The condition of a replica's data directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Storage {
@@ -75,6 +103,8 @@ pub struct Storage {
     pub damage_count: u64,
     /// The description of the latest damage.
     pub last_damage: Option<String>,
+    /// The milliseconds since the latest damage, or since the replica started if that is later.
+    pub damage_age_ms: Option<u64>,
     /// The finding that keeps the replica out of its region until its directory is replaced.
     pub quarantine: Option<String>,
 }
@@ -112,11 +142,22 @@ pub struct Alarm {
     pub is_evidence_withheld: bool,
 }
 
+impl Alarm {
+    /// Returns whether the other regions exchange nothing with `region`. Otherwise the alarm is the
+    /// quarantine of one replica.
+    pub fn stops_region(&self) -> bool {
+        self.evidence.is_some() || self.is_evidence_withheld
+    }
+}
+
 /// The link to another region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Link {
     /// Whether new holds are sent.
     pub mode: LinkMode,
+    /// Why no transfer can pass in either direction, however well the network works. The mode is
+    /// then `autonomous`.
+    pub blocked_by: Option<LinkBlocker>,
     /// The measured round-trip time in milliseconds, if known.
     pub rtt_ms: Option<u32>,
     /// Whether datagrams from the other region arrive. Only the leader knows. The values at the
@@ -127,6 +168,9 @@ pub struct Link {
     /// The sums of their amounts, as of the last sealed block.
     #[serde(default)]
     pub buffered_amounts: BTreeMap<Currency, Amount>,
+    /// Whether `buffered_amounts` is empty because only the operator and the auditor get it.
+    #[serde(default)]
+    pub are_amounts_withheld: bool,
     /// The `buffered_count` at which new transfers to the other region are refused.
     #[serde(default)]
     pub max_buffered_count: u64,
@@ -144,6 +188,16 @@ pub struct Link {
     pub autonomous_entries: u64,
     /// The operator's limit on incoming transfers, if one is in force.
     pub drain_limit: Option<crate::DrainLimit>,
+}
+
+/// A reason why no transfer can pass a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkBlocker {
+    /// An alarm has stopped one of the two regions for good.
+    ChannelStopped,
+    /// The replica knows no leader: its region has no quorum, or the replica is cut off from it.
+    NoLeader,
 }
 
 /// The mode of a link. It gates the sending of new holds, and never affects a balance.

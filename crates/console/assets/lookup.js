@@ -13,11 +13,11 @@ const STATUS_TONES = /** @type {const} */ ({
 });
 
 /** @param {LookupResult} result */
-export function createLookupResult({ matches, errors }) {
-  if (matches.length + errors.length === 0) {
-    return [createNotice("neutral", "Not found", "No region has this transfer.")];
-  }
+export function createLookupResult(result) {
+  const { matches, errors, searched_regions } = result;
+  const isAbsent = matches.length === 0 && searched_regions.length > 0;
   return [
+    ...(isAbsent ? [createNotice("neutral", "Not found", describeAbsence(result))] : []),
     ...errors.map((error) => createNotice("warning", "Not searched", error)),
     ...matches.map(({ transfer, proof }) =>
       createElement(
@@ -30,11 +30,19 @@ export function createLookupResult({ matches, errors }) {
   ];
 }
 
+/** @param {LookupResult} result */
+function describeAbsence({ other_bank_count, searched_regions }) {
+  return other_bank_count > 0
+    ? "This id belongs to a transfer between other banks. Clear the bank's number to see it."
+    : `No transfer that this credential may read has this id in ${searched_regions.join(", ")}.`;
+}
+
 /** @param {Transfer} transfer */
 function createTransferFields(transfer) {
   const { region, height, index } = transfer.position;
   const reason = transfer.reason ? ` (${transfer.reason})` : "";
   return createFieldList("fields", {
+    Id: createElement("code", "", transfer.id),
     Status: createBadge(STATUS_TONES[transfer.status], transfer.status + reason),
     Amount: `${formatAmount(transfer.amount)} ${transfer.currency}`,
     "Debit account": createElement("code", "", transfer.debit_account),

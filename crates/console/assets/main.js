@@ -1,6 +1,8 @@
 // Polls the console process, and connects the page's controls.
 
+import { Age } from "./age.js";
 import { drawChart } from "./chart.js";
+import { renderCheckpoints } from "./checkpoints.js";
 import { createElement, createNotice, getElement, updateElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLookupResult } from "./lookup.js";
@@ -41,6 +43,18 @@ function describeError(error) {
   return error instanceof Error ? error.message : String(error);
 }
 
+/**
+ * The header's clock stops with the replicas' replies, and not with the console.
+ * @param {State} state
+ */
+function describeLatestReply({ now, overview }) {
+  const times = Object.values(overview.summaries).flatMap((it) => it.observed_at ?? []);
+  const time = times.toSorted((first, second) => Date.parse(second) - Date.parse(first))[0];
+  if (time === undefined) return ["no reply yet"];
+  const age = new Age(now, time, time !== overview.time);
+  return [`as of ${formatTime(time)} UTC `, age.isStale ? age.createLabel() : ""];
+}
+
 async function refreshState() {
   const windowSeconds = /** @type {HTMLSelectElement} */ (getElement("window")).value;
   const reply = await fetchDocument(
@@ -53,8 +67,9 @@ async function refreshState() {
     "identity",
     `ledger ${state.ledger.slice(0, 12)} · ${state.credential} · read-only`,
   );
-  updateElement("updated", `as of ${formatTime(state.overview.time)} UTC`);
+  updateElement("updated", ...describeLatestReply(state));
   renderOverview(state);
+  renderCheckpoints(state);
   const keys = Object.keys(state.history).map((name, index) =>
     createElement("span", `key series-${index}`, name),
   );
@@ -81,15 +96,11 @@ async function submitLookup(event) {
   const form = /** @type {HTMLFormElement} */ (event.currentTarget);
   const button = /** @type {HTMLButtonElement} */ (form.querySelector("button"));
   const fields = new FormData(form);
-  const [id, bank] = [String(fields.get("transfer")).trim(), String(fields.get("bank"))];
+  const [id, bank] = [String(fields.get("transfer")), String(fields.get("bank"))];
   button.disabled = true;
   updateElement("lookup-result");
   try {
-    const result = await fetchDocument(
-      "api/transfer",
-      bank ? { id, bank } : { id },
-      LOOKUP_TIMEOUT_MS,
-    );
+    const result = await fetchDocument("api/transfer", { id, bank }, LOOKUP_TIMEOUT_MS);
     updateElement("lookup-result", ...createLookupResult(/** @type {LookupResult} */ (result)));
   } catch (error) {
     updateElement("lookup-result", createNotice("critical", "Lookup failed", describeError(error)));

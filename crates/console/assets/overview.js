@@ -1,5 +1,6 @@
-// Renders the notices, regions, links, checkpoints and conservation.
+// Renders the notices, regions and links.
 
+import { Age } from "./age.js";
 import {
   createBadge,
   createElement,
@@ -8,16 +9,9 @@ import {
   createTable,
   updateElement,
 } from "./dom.js";
-import {
-  formatAmount,
-  formatBytes,
-  formatCount,
-  formatDuration,
-  formatTime,
-  MISSING,
-} from "./format.js";
+import { formatAmount, formatBytes, formatCount, formatDuration, MISSING } from "./format.js";
 
-/** @import { Checkpoint, Link, RegionSummary, Replica, State, Totals } from "./types.js" */
+/** @import { Link, RegionSummary, Replica, State } from "./types.js" */
 
 const SEVERITY_TITLES = { critical: "Critical", warning: "Warning" };
 const MODE_TONES = /** @type {const} */ ({
@@ -26,169 +20,171 @@ const MODE_TONES = /** @type {const} */ ({
   reconciling: "active",
 });
 const PATH_TONES = /** @type {const} */ ({ up: "good", down: "critical", unknown: "neutral" });
+const LINK_FIGURES = ["Round trip", "Backlog", "Value", "Oldest hold", "Drain rate", "Time left"];
 
 /** @param {State} state */
 export function renderOverview(state) {
-  const { summaries, regions, links } = state.overview;
+  const { summaries, regions } = state.overview;
   updateElement("notices", ...createNotices(state));
   updateElement(
     "regions",
     ...Object.entries(summaries).map(([name, summary]) =>
-      createRegion(name, summary, regions[name] ?? []),
+      createRegion(name, summary, regions[name] ?? [], state.now),
     ),
   );
-  const numberColumns = [
-    "Round trip",
-    "Backlog",
-    "Value",
-    "Oldest hold",
-    "Drain rate",
-    "Time left",
-  ];
-  updateElement(
-    "links",
-    createTable(["Direction", "Mode", "Datagrams"], numberColumns, links.map(createLinkRow)),
-  );
-  updateElement("checkpoints", createCheckpointTable(Object.keys(regions), state.checkpoints));
-  updateElement("conservation", ...createConservation(state.checkpoints[0]));
+  updateElement("links", ...createLinks(state));
 }
 
 /** @param {State} state */
-function createNotices({ overview, checkpoint_fault }) {
+function createNotices({ now, overview, checkpoint_fault }) {
   const notices = [...(checkpoint_fault ? [checkpoint_fault] : []), ...overview.notices];
-  if (notices.length === 0) return [createNotice("good", "Normal", "Nothing needs attention.")];
-  return notices.map(({ severity, text, alert }) =>
-    createNotice(
-      severity,
-      SEVERITY_TITLES[severity],
-      text,
-      " ",
-      createElement("span", "muted", `Runbook: ${alert}`),
+  const isStale = new Age(now, overview.time).isStale;
+  const gaps = [
+    ...(isStale ? ["The console has not polled recently."] : []),
+    ...overview.unchecked,
+  ];
+  if (notices.length + gaps.length === 0) {
+    return [createNotice("good", "Normal", "Nothing needs attention.")];
+  }
+  return [
+    ...notices.map(({ severity, text, alert }) =>
+      createNotice(
+        severity,
+        SEVERITY_TITLES[severity],
+        text,
+        " ",
+        createElement("span", "muted", `Runbook: ${alert}`),
+      ),
     ),
-  );
+    ...gaps.map((text) => createNotice("neutral", "Not checked", text)),
+  ];
 }
 
 /**
  * @param {string} name
  * @param {RegionSummary} summary
  * @param {Replica[]} replicas
+ * @param {string} now
  */
-function createRegion(name, summary, replicas) {
+function createRegion(name, summary, replicas, now) {
+  const age = summary.observed_at ? new Age(now, summary.observed_at, summary.is_stale) : null;
   const heading = createElement(
     "div",
     "heading",
     createElement("h2", "", name),
+    age?.createLabel() ?? "",
     createQuorumBadge(summary),
   );
-  const figures = createFieldList("figures", {
+  const figures = createFieldList(age?.isStale ? "figures outdated" : "figures", {
     "Quorum margin": formatCount(summary.quorum_margin),
     Height: formatCount(summary.height),
-    "Checkpoint age": formatDuration(summary.checkpoint_age_ms),
+    "Checkpoint age": formatDuration(
+      summary.checkpoint_age_ms === null
+        ? null
+        : summary.checkpoint_age_ms + (age?.isStale ? age.milliseconds : 0),
+    ),
     "Disk headroom": formatBytes(summary.min_headroom_bytes),
   });
-  const members = [...replicas.entries()].filter(([, replica]) => replica.is_member);
-  const rows = members.map(([index, replica]) => [
-    String(index),
-    ...createReplicaCells(replica, summary.height ?? 0),
+  const members = replicas.filter((replica) => replica.is_member);
+  const rows = members.map((replica) => [
+    formatCount(replica.index),
+    ...createReplicaCells(replica, summary.height ?? 0, now),
   ]);
-  const table = createTable(["Replica", "State"], ["Term", "Lag in blocks", "Free disk"], rows);
-  const causes = members.flatMap(([index, replica]) => {
+  const table = createTable(["Replica", "State"], ["Term", "Lag", "Free disk"], rows);
+  const causes = members.flatMap((replica) => {
     const cause =
       "error" in replica
         ? replica.error
         : replica.waiting_for && `waiting for ${replica.waiting_for}`;
-    return cause ? [createElement("p", "muted", `Replica ${index}: ${cause}`)] : [];
+    const subject = replica.index === null ? replica.url : `Replica ${replica.index}`;
+    return cause ? [createElement("p", "muted", `${subject}: ${cause}`)] : [];
   });
-  const section = createElement("section", "", heading, figures, table, ...causes);
+  const scroller = createElement("div", "scroll", table);
+  const section = createElement("section", "", heading, figures, scroller, ...causes);
   section.dataset.region = name;
   return section;
 }
 
 /** @param {RegionSummary} summary */
-function createQuorumBadge({ quorum_margin, ready_count, replica_count }) {
-  const text = `${ready_count} of ${replica_count} ready`;
-  if (quorum_margin === null) return createBadge("critical", "unreachable");
-  if (quorum_margin < 0) return createBadge("critical", `no quorum: ${text}`);
-  return createBadge(ready_count === replica_count ? "good" : "warning", text);
+function createQuorumBadge({ quorum, ready_count, down_count, replica_count, unlisted_members }) {
+  const isComplete = unlisted_members.length === 0;
+  const text = `${isComplete ? "" : "at least "}${ready_count} of ${replica_count} ready`;
+  if (quorum === "unreachable") return createBadge("critical", "unreachable");
+  if (quorum === "lost") return createBadge("critical", `no quorum: ${text}`);
+  if (down_count > 0) return createBadge("warning", text);
+  return createBadge(isComplete ? "good" : "neutral", text);
 }
 
 /**
  * @param {Replica} replica
  * @param {number} regionHeight
+ * @param {string} now
  */
-function createReplicaCells(replica, regionHeight) {
-  if ("error" in replica)
-    return [createBadge("critical", "unreachable"), MISSING, MISSING, MISSING];
+function createReplicaCells(replica, regionHeight, now) {
+  /** @param {import("./types.js").Status} status */
+  const formatFigures = (status) => [
+    formatCount(status.term),
+    formatCount(Math.max(0, regionHeight - status.height)),
+    formatBytes(status.storage.available_bytes),
+  ];
+  if ("error" in replica) {
+    const badge = createBadge("critical", "unreachable");
+    if (!replica.last_known) return [badge, MISSING, MISSING, MISSING];
+    const age = new Age(now, replica.last_known.time, true);
+    const state = createElement("span", "", badge, " ", age.createLabel());
+    return [state, ...age.markFigures(formatFigures(replica.last_known.status))];
+  }
   const role = replica.role === "leader" ? createBadge("active", "leader") : "follower";
+  const state = replica.waiting_for ? createBadge("warning", "not ready") : role;
+  return [state, ...formatFigures(replica)];
+}
+
+/** @param {State} state */
+function createLinks({ now, overview: { links, unknown_links } }) {
+  const unknownRows = unknown_links.map(({ source, destination }) => [
+    `${source} → ${destination}`,
+    createBadge("neutral", "unknown"),
+    MISSING,
+    ...LINK_FIGURES.map(() => MISSING),
+    "never",
+  ]);
+  const rows = [...links.map((link) => createLinkRow(link, now)), ...unknownRows];
+  const reasons = links.flatMap(({ source, destination, blocked_reason }) => {
+    const text = `No transfer passes from ${source} to ${destination}: ${blocked_reason}.`;
+    return blocked_reason ? [createElement("p", "tone critical", text)] : [];
+  });
+  const table = createTable(["Direction", "Mode", "Datagrams"], [...LINK_FIGURES, "Read"], rows);
+  return [createElement("div", "scroll", table), ...reasons];
+}
+
+/**
+ * @param {Link} link
+ * @param {string} now
+ */
+function createLinkRow(link, now) {
+  const age = new Age(now, link.observed_at ?? now, link.is_stale);
+  const remainingSeconds = link.drain?.remaining_seconds ?? null;
+  const modeTone = age.isStale ? "neutral" : MODE_TONES[link.mode];
   return [
-    replica.waiting_for ? createBadge("warning", "not ready") : role,
-    formatCount(replica.term),
-    formatCount(regionHeight - replica.height),
-    formatBytes(replica.storage.available_bytes),
+    `${link.source} → ${link.destination}`,
+    link.blocked_reason ? createBadge("critical", "blocked") : createBadge(modeTone, link.mode),
+    ...age.markFigures([
+      createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
+      formatDuration(link.rtt_ms),
+      formatCount(link.buffered_count),
+      formatBufferedAmounts(link),
+      formatDuration(link.oldest_held_age_ms),
+      link.drain ? `${formatCount(link.drain.transfers_per_second)}/s` : MISSING,
+      formatDuration(remainingSeconds && remainingSeconds * 1000),
+    ]),
+    age.createLabel(),
   ];
 }
 
 /** @param {Link} link */
-function createLinkRow(link) {
-  const amounts = Object.entries(link.buffered_amounts).filter(([, amount]) =>
-    /[1-9]/.test(amount),
-  );
-  const remainingSeconds = link.drain?.remaining_seconds ?? null;
-  return [
-    `${link.source} → ${link.destination}`,
-    createBadge(MODE_TONES[link.mode], link.mode),
-    createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
-    formatDuration(link.rtt_ms),
-    formatCount(link.buffered_count),
-    amounts.map(([currency, amount]) => `${formatAmount(amount)} ${currency}`).join(" · ") ||
-      MISSING,
-    formatDuration(link.oldest_held_age_ms),
-    link.drain ? `${formatCount(link.drain.transfers_per_second)}/s` : MISSING,
-    formatDuration(remainingSeconds && remainingSeconds * 1000),
-  ];
-}
-
-/**
- * @param {string[]} regionNames
- * @param {Checkpoint[]} checkpoints
- */
-function createCheckpointTable(regionNames, checkpoints) {
-  const rows = checkpoints.map(({ number, time, root, heads }) => [
-    formatCount(number),
-    formatTime(time),
-    Object.assign(createElement("code", "", `${root.slice(0, 16)}…`), { title: root }),
-    ...regionNames.map((name) => formatCount(heads[name]?.height)),
-  ]);
-  return createTable(
-    ["Number", "UTC", "Root"],
-    regionNames.map((name) => `${name} height`),
-    rows,
-  );
-}
-
-/** @param {Checkpoint | undefined} checkpoint */
-function createConservation(checkpoint) {
-  if (!checkpoint) return [createElement("p", "muted", "There is no checkpoint yet.")];
-  const rows = Object.entries(checkpoint.totals).map(([currency, totals]) => [
-    currency,
-    isConserved(totals) ? createBadge("good", "holds") : createBadge("critical", "violated"),
-    ...[totals.issued, totals.redeemed, totals.available, totals.in_flight].map(formatAmount),
-  ]);
-  const equation = `issued − redeemed = available + in flight, at checkpoint ${checkpoint.number}`;
-  return [
-    createTable(["Currency", "Equation"], ["Issued", "Redeemed", "Available", "In flight"], rows),
-    createElement("p", "muted", equation),
-  ];
-}
-
-/**
- * The amounts of one currency have the same number of decimals.
- * @param {Totals} totals
- */
-function isConserved(totals) {
-  /** @param {keyof Totals} name */
-  const getUnits = (name) => BigInt(totals[name].replace(".", ""));
-  return (
-    getUnits("issued") - getUnits("redeemed") === getUnits("available") + getUnits("in_flight")
-  );
+function formatBufferedAmounts(link) {
+  if (link.are_amounts_withheld) return "withheld";
+  const amounts = Object.entries(link.buffered_amounts).filter(([, it]) => /[1-9]/.test(it));
+  const texts = amounts.map(([currency, amount]) => `${formatAmount(amount)} ${currency}`);
+  return texts.join(" · ") || MISSING;
 }

@@ -4,6 +4,8 @@ export type Tone = "good" | "active" | "warning" | "critical" | "neutral";
 
 export interface State {
   ledger: string;
+  /** The console's clock, from which every age is computed. */
+  now: string;
   credential: string;
   overview: Overview;
   history: Record<string, Point[]>;
@@ -14,8 +16,10 @@ export interface State {
 export interface Overview {
   time: string;
   notices: Notice[];
+  unchecked: string[];
   summaries: Record<string, RegionSummary>;
   links: Link[];
+  unknown_links: { source: string; destination: string }[];
   regions: Record<string, Replica[]>;
 }
 
@@ -25,7 +29,15 @@ export interface Notice {
   text: string;
 }
 
-export interface RegionSummary {
+export interface Observed {
+  observed_at: string | null;
+  is_stale: boolean;
+}
+
+export interface RegionSummary extends Observed {
+  quorum: "present" | "lost" | "unknown" | "unreachable";
+  down_count: number;
+  unlisted_members: number[];
   leader: number | null;
   ready_count: number;
   replica_count: number;
@@ -35,19 +47,22 @@ export interface RegionSummary {
   min_headroom_bytes: number | null;
 }
 
-export type Replica = { is_member: boolean } & ReplicaReply;
+export type Replica = { url: string; index: number | null; is_member: boolean } & (
+  | { error: string; last_known?: { time: string; status: Status } }
+  | Status
+);
 
-type ReplicaReply =
-  | { error: string }
-  | {
-      role: "leader" | "follower";
-      term: number;
-      height: number;
-      waiting_for: string | null;
-      storage: { available_bytes: number };
-    };
+export interface Status {
+  role: "leader" | "follower";
+  term: number;
+  height: number;
+  waiting_for: string | null;
+  storage: { available_bytes: number };
+}
 
-export interface Link {
+export interface Link extends Observed {
+  blocked_reason: string | null;
+  are_amounts_withheld: boolean;
   source: string;
   destination: string;
   path: "up" | "down" | "unknown";
@@ -69,14 +84,17 @@ export interface Checkpoint {
   number: number;
   root: string;
   time: string;
-  heads: Record<string, { height: number }>;
+  heads: Record<string, { height: number; time: string }>;
   totals: Record<string, Totals>;
+  are_totals_withheld: boolean;
 }
 
 export type Totals = Record<"issued" | "redeemed" | "available" | "in_flight", string>;
 
 export interface LookupResult {
   matches: { transfer: Transfer; proof: Verdict }[];
+  other_bank_count: number;
+  searched_regions: string[];
   errors: string[];
 }
 

@@ -7,21 +7,32 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use zledger_audit::{ProvenTransfer, verify_proof_document};
 use zledger_client::api::{OutcomeStatus, ProblemCode, Proof, Transfer, Uuid};
-use zledger_client::{Client, Error};
+use zledger_client::{Client, Error, Origin};
 use zledger_types::Hash;
 
 /// Another region learns of a new checkpoint within about one round trip.
 const ROOT_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_READS: usize = 8;
 
 /// The result of a lookup. An id is unique only within its bank and source region.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(crate) struct LookupResult {
     matches: Vec<Match>,
+    /// The transfers with the id that the named bank neither sent nor received.
+    other_bank_count: usize,
+    searched_regions: Vec<String>,
     /// A message for each region that gave no answer, and so may hold another match.
     errors: Vec<String>,
+}
+
+/// A region's record of a transfer, and the parameters that select it there.
+struct Record<'a> {
+    transfer: Transfer,
+    origin: Origin<'a>,
 }
 
 #[derive(Serialize)]
@@ -55,34 +66,73 @@ pub(crate) struct TransferFinder {
 }
 
 impl TransferFinder {
+    /// Searches every bank's ids, and keeps the transfers that `bank` sent or received.
     pub async fn find_transfer(&self, id: Uuid, bank: Option<u16>) -> LookupResult {
-        let queries = self.regions.iter().map(|region| self.client.get_transfer(region, id, bank));
-        let (mut transfers, mut errors) = (Vec::new(), Vec::new());
+        let queries = self.regions.iter().map(|region| self.search_region(region, id));
+        let (mut result, mut records) = (LookupResult::default(), Vec::new());
         for (region, reply) in self.regions.iter().zip(join_all(queries).await) {
             match reply {
-                Ok(transfer) => transfers.push(transfer),
-                Err(error) if error.has_code(ProblemCode::NotFound) => {}
-                Err(error) => errors.push(format!("{region}: {error}")),
+                Ok(found) => {
+                    records.extend(found);
+                    result.searched_regions.push(region.clone());
+                }
+                Err(error) => result.errors.push(describe_failure(region, &error)),
             }
         }
         // The destination's record stands in only if the source did not answer.
-        transfers.sort_by_key(|it| {
+        records.sort_by_key(|Record { transfer: it, .. }| {
             (it.debit_account.clone(), it.position.region != it.debit_account.get_region())
         });
-        transfers.dedup_by_key(|transfer| transfer.debit_account.clone());
-        let mut matches = Vec::new();
-        for transfer in transfers {
-            matches.push(Match { proof: self.prove_transfer(id, bank, &transfer).await, transfer });
+        records.dedup_by_key(|record| record.transfer.debit_account.clone());
+        let total_count = records.len();
+        records.retain(|record| bank.is_none_or(|bank| has_party(&record.transfer, bank)));
+        result.other_bank_count = total_count - records.len();
+        for Record { transfer, origin } in records {
+            result
+                .matches
+                .push(Match { proof: self.prove_transfer(id, origin, &transfer).await, transfer });
         }
-        LookupResult { matches, errors }
+        result
     }
 
-    async fn prove_transfer(&self, id: Uuid, bank: Option<u16>, transfer: &Transfer) -> Verdict {
-        let document = match self.client.get_proof(&transfer.position.region, id, bank, None).await
-        {
-            Ok(document) => document,
-            Err(error) => return Verdict::Unavailable { cause: error.to_string() },
-        };
+    /// The id index is keyed by the sending bank, so each bank of the directory is one read.
+    async fn search_region(&self, region: &str, id: Uuid) -> Result<Vec<Record<'_>>, Error> {
+        let banks = self.client.get_directory(region).await?.banks;
+        let reads = stream::iter(banks).map(|entry| self.read_records(region, id, entry.bank));
+        reads.buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
+    }
+
+    /// Names the source region only if necessary, because version 0.1.0 refuses that parameter.
+    async fn read_records(
+        &self,
+        region: &str,
+        id: Uuid,
+        bank: u16,
+    ) -> Result<Vec<Record<'_>>, Error> {
+        let (mut origins, mut records) = (vec![Origin::from(Some(bank))], Vec::new());
+        while let Some(origin) = origins.pop() {
+            match self.client.get_transfer(region, id, origin).await {
+                Ok(transfer) => records.push(Record { transfer, origin }),
+                Err(error) if error.has_code(ProblemCode::NotFound) => {}
+                Err(error)
+                    if error.has_code(ProblemCode::AmbiguousId)
+                        && origin.source_region.is_none() =>
+                {
+                    let sources = self.regions.iter().map(String::as_str);
+                    origins.extend(sources.map(|it| Origin { source_region: Some(it), ..origin }));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(records)
+    }
+
+    async fn prove_transfer(&self, id: Uuid, origin: Origin<'_>, transfer: &Transfer) -> Verdict {
+        let document =
+            match self.client.get_proof(&transfer.position.region, id, origin, None).await {
+                Ok(document) => document,
+                Err(error) => return Verdict::Unavailable { cause: error.to_string() },
+            };
         let queries = self.regions.iter().map(|region| self.read_root(region, document.checkpoint));
         let replies = self.regions.iter().zip(join_all(queries).await);
         let (root_sources, roots): (Vec<_>, Vec<_>) =
@@ -106,6 +156,18 @@ impl TransferFinder {
             reply = self.client.get_checkpoint(region, Some(number)).await;
         }
         Ok(reply?.root)
+    }
+}
+
+fn has_party(transfer: &Transfer, bank: u16) -> bool {
+    let accounts = [&transfer.debit_account, &transfer.credit_account];
+    accounts.iter().any(|account| account.split(':').nth(1) == Some(&bank.to_string()))
+}
+
+fn describe_failure(region: &str, error: &Error) -> String {
+    match error.get_problem() {
+        Some(problem) => format!("{region} refused the lookup: {}.", problem.detail),
+        None => format!("{region} did not answer, and may have the transfer ({error})."),
     }
 }
 

@@ -9,9 +9,10 @@ use tokio::time::MissedTickBehavior;
 use zledger_client::api::{Checkpoint, ProblemCode};
 use zledger_client::{Client, Method};
 
+use crate::conditions::TAMPER_ALARM;
 use crate::history::{History, Point};
 use crate::latency::Histogram;
-use crate::{Monitor, Notice, Overview, Severity};
+use crate::{Monitor, Notice, Overview};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECKPOINT_COUNT: usize = 6;
@@ -54,8 +55,7 @@ impl Observations {
             }
         };
         if let Some(text) = fault {
-            let notice = Notice::new(Severity::Critical, "ZledgerTamperAlarm", text);
-            self.checkpoint_fault.get_or_insert(notice);
+            self.checkpoint_fault.get_or_insert(TAMPER_ALARM.create_notice(text));
         }
         if self.checkpoints.len() > MAX_CHECKPOINT_COUNT {
             self.checkpoints.pop_first();
@@ -86,7 +86,7 @@ pub(crate) async fn run_sampler(
         for ((region, local_p99_ms), checkpoint) in replicas.keys().zip(latencies).zip(checkpoints)
         {
             let links = overview.links.iter().filter(|link| link.source == *region);
-            let has_answered = overview.summaries[region].height.is_some();
+            let has_answered = overview.summaries[region].observed_at == Some(overview.time);
             let buffered_count = has_answered.then(|| links.map(|it| it.link.buffered_count).sum());
             let time_ms = overview.time.as_millisecond();
             observations
@@ -139,8 +139,10 @@ mod tests {
         let mut observations =
             Observations::new(Overview::new(time, BTreeMap::new(), |_, _, _| None));
         let build_checkpoint = |number, root: &str| {
-            let (heads, totals) = Default::default();
-            Ok(Checkpoint { number, root: root.into(), time, note: String::new(), heads, totals })
+            let document = serde_json::json!({
+                "number": number, "root": root, "time": time, "note": "", "heads": {}, "totals": {},
+            });
+            Ok(serde_json::from_value::<Checkpoint>(document).unwrap())
         };
         observations.record_checkpoint("sg", build_checkpoint(1, "aa"));
         observations.record_checkpoint("fra", build_checkpoint(1, "aa"));

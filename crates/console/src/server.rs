@@ -29,17 +29,21 @@ use crate::sampler::{Observations, run_sampler};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+/// A lookup reports a region that needs longer than this for one read as not searched.
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that sends no request for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of each file of the page.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
     ("/main.js", JAVASCRIPT, include_str!("../assets/main.js")),
+    ("/age.js", JAVASCRIPT, include_str!("../assets/age.js")),
+    ("/checkpoints.js", JAVASCRIPT, include_str!("../assets/checkpoints.js")),
     ("/chart.js", JAVASCRIPT, include_str!("../assets/chart.js")),
     ("/dom.js", JAVASCRIPT, include_str!("../assets/dom.js")),
     ("/format.js", JAVASCRIPT, include_str!("../assets/format.js")),
@@ -83,7 +87,11 @@ impl Console {
         let state = Arc::new(SharedState {
             credential_name,
             observations: Mutex::new(Observations::new(overview)),
-            finder: TransferFinder { client: Client::new(config)?, regions, ledger },
+            finder: TransferFinder {
+                client: Client::new(config)?.with_timeout(config.timeout.min(MAX_READ_TIMEOUT)),
+                regions,
+                ledger,
+            },
             lookups: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
         });
         Ok(Self { listener, token: hex::encode(rand::random::<[u8; 16]>()).into(), monitor, state })
@@ -147,6 +155,7 @@ async fn get_state(
     let observations = state.observations.lock();
     let document = json!({
         "ledger": state.finder.ledger,
+        "now": jiff::Timestamp::now(),
         "credential": state.credential_name,
         "overview": observations.overview,
         "history": observations.history.select_window(i64::from(query.window_seconds) * 1000),
@@ -159,17 +168,39 @@ async fn get_state(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TransferQuery {
-    id: Uuid,
-    bank: Option<u16>,
+    id: String,
+    #[serde(default)]
+    bank: String,
+}
+
+impl TransferQuery {
+    /// The page shows an error as it is.
+    fn parse_fields(&self) -> Result<(Uuid, Option<u16>), String> {
+        let (id, bank) = (self.id.trim(), self.bank.trim());
+        let id = id.parse().map_err(|_| {
+            format!(
+                "{id:?} is not a transfer id. Enter a UUID, such as \
+                 0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a."
+            )
+        })?;
+        let number = (!bank.is_empty()).then(|| bank.parse()).transpose().map_err(|_| {
+            format!("{bank:?} is not a bank's number. Enter one such as 17, or none for all banks.")
+        })?;
+        Ok((id, number))
+    }
 }
 
 async fn find_transfer(
     State(state): State<Arc<SharedState>>,
     Query(query): Query<TransferQuery>,
 ) -> Response {
+    let (id, bank) = match query.parse_fields() {
+        Ok(fields) => fields,
+        Err(detail) => return (StatusCode::BAD_REQUEST, detail).into_response(),
+    };
     let Ok(_permit) = state.lookups.try_acquire() else {
         let detail = format!("{MAX_CONCURRENT_LOOKUPS} lookups are already running");
         return (StatusCode::TOO_MANY_REQUESTS, detail).into_response();
     };
-    Json(state.finder.find_transfer(query.id, query.bank).await).into_response()
+    Json(state.finder.find_transfer(id, bank).await).into_response()
 }

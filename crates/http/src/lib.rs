@@ -35,3 +35,4 @@ mod validate;
 
 pub use backend::{Backend, Reply};
 pub use listener::{Identify, ServeOptions, create_router, serve, serve_until};
+pub use metrics::Metrics;

@@ -35,6 +35,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),
     ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
     ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
+    ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |it| it.storage.damage_age_ms.map(convert_ms)),
     ("quarantined", "1 if the replica is quarantined", |it| Some(it.storage.quarantine.is_some().into())),
 ];
 
@@ -50,13 +51,15 @@ const LINK_METRICS: &[Definition<Link>] = &[
     ("link_refunded_transfers_total", "Outgoing transfers refunded", |it| Some(it.refunded_count as f64)),
     ("link_received_transfers_total", "Incoming transfers decided", |it| Some(it.received_count as f64)),
     ("link_autonomous_entries_total", "Entries into autonomous mode", |it| Some(it.autonomous_entries as f64)),
+    ("link_drain_limit_transfers_per_second", "The operator's limit on incoming transfers", |it| Some(it.drain_limit?.transfers_per_second.into())),
 ];
 
 fn convert_ms(milliseconds: u64) -> f64 {
     milliseconds as f64 / 1000.0
 }
 
-pub(crate) struct Metrics {
+/// The metrics of one replica.
+pub struct Metrics {
     labels: HashMap<String, String>,
     requests: IntCounterVec,
     request_durations: HistogramVec,
@@ -64,6 +67,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    /// Starts without any recorded request.
     pub fn new(region: &str, replica: u8) -> Self {
         Self::try_new(region, replica).expect("the definitions are valid")
     }
@@ -92,7 +96,7 @@ impl Metrics {
         })
     }
 
-    pub fn record_request(&self, route: &str, status: StatusCode, latency: Duration) {
+    pub(crate) fn record_request(&self, route: &str, status: StatusCode, latency: Duration) {
         self.requests.with_label_values(&[route, status.as_str()]).inc();
         self.request_durations.with_label_values(&[route]).observe(latency.as_secs_f64());
         // A refused request never reaches the log, and would make the latency look better.
@@ -151,7 +155,12 @@ impl Metrics {
         });
         let help = "Sum of the outgoing transfers not yet final, in major units";
         let amounts = self.build_family("link_buffered_value", help, ["peer", "currency"], amounts);
-        scalars.chain([modes, amounts]).collect()
+        let causes: Vec<_> =
+            links().filter_map(|(peer, link)| Some((peer, link.blocked_by?.to_string()))).collect();
+        let causes = causes.iter().map(|(peer, cause)| ([*peer, cause], 1.0));
+        let help = "1 while no transfer can pass, however well the network works";
+        let causes = self.build_family("link_blocked", help, ["peer", "cause"], causes);
+        scalars.chain([modes, amounts, causes]).collect()
     }
 
     fn build_family<'a, const N: usize>(

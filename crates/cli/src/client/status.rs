@@ -1,12 +1,13 @@
 //! `zledger status`: every region and link on one screen.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use zledger_client::api::LinkMode;
 use zledger_console::{
-    LinkSummary, Monitor, Overview, PathState, RegionSummary, ReplicaReport, Severity,
+    LinkSummary, Monitor, Overview, PathState, RegionSummary, ReplicaReport, Severity, UnknownLink,
 };
 
 use super::{
@@ -25,11 +26,14 @@ pub struct Arguments {
     /// List every replica, and not only members that are unreachable or not ready
     #[arg(long)]
     replicas: bool,
+    /// Also fail if anything needs attention or was not checked
+    #[arg(long)]
+    check: bool,
     #[command(flatten)]
     options: Options,
 }
 
-pub fn run(Arguments { replicas, options }: Arguments) -> Result<()> {
+pub fn run(Arguments { replicas, check, options }: Arguments) -> Result<()> {
     run_to_completion(async {
         let mut monitor = Monitor::new(&options.open_session("operator")?.config)?;
         let mut overview = monitor.poll_overview().await;
@@ -42,6 +46,11 @@ pub fn run(Arguments { replicas, options }: Arguments) -> Result<()> {
         }
         print_document(options.json, &overview, &format_overview(&overview, replicas))?;
         ensure!(overview.iter_statuses().next().is_some(), "no replica answered");
+        if check {
+            let alerts = BTreeSet::from_iter(overview.notices.iter().map(|notice| notice.alert));
+            ensure!(alerts.is_empty(), "these conditions need attention: {alerts:?}");
+            ensure!(overview.unchecked.is_empty(), "not checked: {}", overview.unchecked.join(" "));
+        }
         Ok(())
     })
 }
@@ -68,14 +77,17 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
     if !overview.links.is_empty() {
         let header =
             ["LINK", "MODE", "PATH", "RTT", "BACKLOG", "OLDEST", "DRAIN/S", "LEFT", "VALUE"];
-        sections.push(format_table(header, overview.links.iter().map(format_link)));
+        let unknown_rows = overview.unknown_links.iter().map(format_unknown_link);
+        let table =
+            format_table(header, overview.links.iter().map(format_link).chain(unknown_rows));
+        sections.push(table + &format_blocked_reasons(&overview.links));
     }
     let mut rows = Vec::new();
     for (region, replicas) in &overview.regions {
-        for (index, replica) in replicas.iter().enumerate() {
+        for replica in replicas {
             let is_ready = replica.status.as_ref().is_some_and(|status| status.ready);
             if lists_all_replicas || (replica.is_member && !is_ready) {
-                rows.push(format_replica(region, index, replica));
+                rows.push(format_replica(region, replica));
             }
         }
     }
@@ -88,10 +100,11 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
 }
 
 fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
+    let bound = if summary.unlisted_members.is_empty() { "" } else { "+" };
     [
         name.into(),
         format_optional(summary.leader),
-        format!("{}/{}", summary.ready_count, summary.replica_count),
+        format!("{}{bound}/{}", summary.ready_count, summary.replica_count),
         format_optional(summary.quorum_margin),
         format_optional(summary.height),
         format_optional(summary.max_lag_blocks),
@@ -102,7 +115,7 @@ fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
 }
 
 fn format_link(
-    LinkSummary { source, destination, path, link, drain }: &LinkSummary,
+    LinkSummary { source, destination, path, blocked_reason, link, drain, .. }: &LinkSummary,
 ) -> [String; 9] {
     let path = match path {
         PathState::Up => "up",
@@ -116,7 +129,7 @@ fn format_link(
         amounts.map(|(currency, amount)| format!("{amount} {currency}")).collect();
     [
         format!("{source} -> {destination}"),
-        link.mode.to_string(),
+        if blocked_reason.is_some() { "BLOCKED".into() } else { link.mode.to_string() },
         path.into(),
         format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
         link.buffered_count.to_string(),
@@ -127,7 +140,24 @@ fn format_link(
     ]
 }
 
-fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [String; 7] {
+fn format_unknown_link(UnknownLink { source, destination }: &UnknownLink) -> [String; 9] {
+    std::array::from_fn(|column| match column {
+        0 => format!("{source} -> {destination}"),
+        1 | 2 => "unknown".into(),
+        _ => "-".into(),
+    })
+}
+
+fn format_blocked_reasons(links: &[LinkSummary]) -> String {
+    let lines =
+        links.iter().filter_map(|LinkSummary { source, destination, blocked_reason, .. }| {
+            let reason = blocked_reason.as_ref()?;
+            Some(format!("No transfer passes from {source} to {destination}: {reason}.\n"))
+        });
+    lines.collect()
+}
+
+fn format_replica(region: &str, replica: &ReplicaReport) -> [String; 7] {
     let status = replica.status.as_ref();
     let state = match status.map(|status| &status.waiting_for) {
         _ if !replica.is_member => "not a member".into(),
@@ -137,7 +167,7 @@ fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [Strin
     };
     [
         region.into(),
-        index.to_string(),
+        format_optional(replica.index),
         format_optional(status.map(|status| status.role)),
         format_optional(status.map(|status| status.term)),
         format_optional(status.map(|status| status.height)),
@@ -147,7 +177,7 @@ fn format_replica(region: &str, index: usize, replica: &ReplicaReport) -> [Strin
 }
 
 fn format_notices(overview: &Overview) -> String {
-    if overview.notices.is_empty() {
+    if overview.notices.is_empty() && overview.unchecked.is_empty() {
         return "Nothing needs attention.".into();
     }
     let lines = overview.notices.iter().map(|notice| {
@@ -157,7 +187,7 @@ fn format_notices(overview: &Overview) -> String {
         };
         format!("{severity}: {} [{}]\n", notice.text, notice.alert)
     });
-    lines.collect()
+    lines.chain(overview.unchecked.iter().map(|text| format!("not checked: {text}\n"))).collect()
 }
 
 fn format_duration(milliseconds: u64) -> String {

@@ -95,6 +95,7 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         scrub_pass_count: storage.scrub_pass_count,
         damage_count: storage.damage_count,
         last_damage: storage.last_damage,
+        damage_age_ms: storage.damage_age_ms,
         quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
     }
 }
@@ -107,12 +108,14 @@ fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
             LinkMode::Autonomous => api::LinkMode::Autonomous,
             LinkMode::Reconciling => api::LinkMode::Reconciling,
         },
+        blocked_by: None,
         rtt_ms: link.rtt_ms,
         buffered_count: link.sent_count.saturating_sub(link.resolved_count),
         is_receiving,
         buffered_amounts: amounts
             .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))
             .collect(),
+        are_amounts_withheld: false,
         max_buffered_count: link.max_buffered_count,
         sent_count: link.sent_count,
         resolved_count: link.resolved_count,

@@ -21,6 +21,7 @@ use crate::{
     metrics,
     openapi::Description,
     render::encode_json,
+    service::Service,
 };
 
 /// Reads this replica's own state.
@@ -33,11 +34,21 @@ pub(crate) async fn get_status<B: Backend>(
     Extension(identity): Extension<ClientIdentity>,
     _: Query,
 ) -> Response {
-    // This route also answers a credential that no operator has recorded.
-    let credential_status = service.backend.get_administration().credentials.get_status(&identity);
+    encode_json(&read_status(&service, &identity))
+}
+
+/// Returns the status without what `identity` may not see.
+fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> api::Status {
+    // These routes also answer a credential that no operator has recorded.
+    let credential_status = service.backend.get_administration().credentials.get_status(identity);
     let shows_transfers = credential_status == CredentialStatus::Active
         && matches!(identity.principal, Principal::Operator | Principal::Auditor);
-    encode_json(&service.get_status(shows_transfers))
+    let mut status = service.get_status(shows_transfers);
+    status.mark_blocked_links();
+    if !shows_transfers {
+        status.withhold_amounts();
+    }
+    status
 }
 
 /// Reads this replica's metrics.
@@ -45,8 +56,12 @@ pub(crate) async fn get_status<B: Backend>(
     get, path = "/metrics",
     responses((status = OK, description = "The Prometheus text format", content_type = "text/plain"))
 )]
-pub(crate) async fn get_metrics<B: Backend>(State(service): Shared<B>, _: Query) -> Response {
-    let text = service.metrics.encode_text(&service.get_status(false));
+pub(crate) async fn get_metrics<B: Backend>(
+    State(service): Shared<B>,
+    Extension(identity): Extension<ClientIdentity>,
+    _: Query,
+) -> Response {
+    let text = service.metrics.encode_text(&read_status(&service, &identity));
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }
 

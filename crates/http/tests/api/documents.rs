@@ -215,9 +215,27 @@ async fn monitoring_routes_follow_the_status() {
         r#"zledger_link_buffered_value{currency="EUR",peer="fra",region="sg",replica="1"} 125.5"#,
         r#"zledger_checkpoint_age_seconds{region="sg",replica="1"} 1.5"#,
         r#"zledger_link_mode{mode="autonomous",peer="fra",region="sg",replica="1"} 1"#,
+        r#"zledger_link_blocked{cause="no_leader",peer="fra",region="sg",replica="1"} 1"#,
         r#"zledger_ready{region="sg",replica="1"} 0"#,
     ] {
         assert!(metrics.lines().any(|actual| actual == line), "no {line} in {metrics}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_operator_and_the_auditor_see_buffered_amounts() {
+    let cluster = Cluster::start();
+    for (name, is_permitted) in
+        [("operator", true), ("auditor", true), ("bank-1", false), ("treasury", false)]
+    {
+        let client = cluster.create_client(name);
+        for path in ["/v1/status", "/metrics"] {
+            let body = client.send_raw_request("sg", Method::GET, path, "").await.unwrap();
+            let text = String::from_utf8(body.into()).unwrap();
+            assert_eq!(text.contains("125.5"), is_permitted, "{name} {path}: {text}");
+        }
+        let link = &client.get_status("sg").await.unwrap().links["fra"];
+        assert_eq!((link.buffered_count, link.are_amounts_withheld), (7, !is_permitted));
     }
 }
 
