@@ -1,6 +1,6 @@
 //! The reconciliation report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,12 @@ pub struct Reconciliation {
     pub sources: BTreeMap<RegionName, ReportSource>,
     /// One row for each source, destination, sending bank and currency with at least one transfer.
     pub banks: Vec<BankReport>,
+    /// The regions that an alarm has stopped, as the serving region knows. Unless it is empty, the
+    /// ledger does not reconcile although the equations hold: such a region's accounts can differ
+    /// from its last head, and `totals` can count what it sent as issued.
+    #[serde(default)]
+    #[schema(value_type = Vec<RegionName>)]
+    pub stopped_regions: BTreeSet<RegionName>,
 }
 
 /// The state of a region from which bank rows were read.

@@ -1,14 +1,29 @@
 //! `zledger reconcile`: prints the reconciliation report and checks its equations.
+//!
+//! The equations also hold over a history that a region has rewritten, and say nothing about a
+//! region without a report. So the command succeeds only if neither is the case.
 
+mod equations;
 mod text;
+mod witnesses;
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use zledger_client::api::{Amount, BankReport, ChannelReport, ProblemCode, Reconciliation, Tally};
+use serde::Serialize;
+use zledger_client::api::{ProblemCode, Reconciliation};
+use zledger_console::{Monitor, Overview};
 
+use self::equations::find_violations;
 use self::text::format_report;
+use self::witnesses::{fetch_checkpoints, find_rollbacks, wait_for_witnesses};
 use super::{Options, Session, output::print_document, run_to_completion};
+
+/// With working links, a checkpoint has a region's head after about a second and two round trips.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -26,43 +41,112 @@ pub struct Arguments {
     options: Options,
 }
 
+/// What the command found, and what it could not check.
+#[derive(Default, Serialize)]
+struct Verdict {
+    /// The equations that fail.
+    violations: Vec<String>,
+    /// The alarms that any replica reports.
+    alarms: BTreeSet<String>,
+    /// Each region that has no report, with the cause.
+    unchecked_regions: BTreeMap<String, String>,
+    /// The regions whose state at the report is in no checkpoint, so that no other region has
+    /// compared it with their earlier history.
+    unwitnessed_regions: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Document<'a> {
+    #[serde(flatten)]
+    report: &'a Reconciliation,
+    verdict: &'a Verdict,
+}
+
 pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
     run_to_completion(async {
         let session = options.open_session("auditor")?;
-        let regions =
-            region.map_or_else(|| session.cluster.regions.keys().cloned().collect(), |it| vec![it]);
-        let reports = fetch_reports(&session, &regions, bank).await?;
-        let violations = find_violations(&reports)?;
-        let report =
-            merge_reports(reports).context("no region returned a reconciliation report")?;
-        let verdict = if violations.is_empty() { "All equations hold." } else { "" };
-        print_document(options.json, &report, &format!("{}\n{verdict}", format_report(&report)))?;
-        if !violations.is_empty() {
-            bail!("the ledger does not reconcile:\n  {}", violations.join("\n  "));
-        }
+        let timeout = if require_final { session.config.timeout } else { WITNESS_TIMEOUT };
+        let (report, verdict) = check_ledger(&session, region, bank, timeout).await?;
+        let failures = verdict.list_failures().join("\n  ");
+        let report = report.with_context(|| {
+            format!("no region returned a reconciliation report:\n  {failures}")
+        })?;
+        let text = format!("{}\n{}", format_report(&report), verdict.describe_success());
+        print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
+        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
         if require_final {
-            check_finality(&report, &regions)?;
+            check_finality(&report, &verdict)?;
         }
         Ok(())
     })
 }
 
-/// Skips a region that has no report, but fails if one finds its own checkpoint invalid.
-async fn fetch_reports(
-    session: &Session,
-    regions: &[String],
+/// Reports `only_region`, or else all. Alarms are read last, and from every region.
+async fn check_ledger(
+    Session { client, config, .. }: &Session,
+    only_region: Option<String>,
     bank: Option<u16>,
-) -> Result<Vec<Reconciliation>> {
-    let queries = regions.iter().map(|it| session.client.wait_for_reconciliation(it, bank));
-    let mut reports = Vec::new();
+    witness_timeout: Duration,
+) -> Result<(Option<Reconciliation>, Verdict)> {
+    let all_regions: Vec<_> = config.regions.keys().cloned().collect();
+    let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
+    let earlier_checkpoints = fetch_checkpoints(client, &all_regions).await;
+    let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
+    let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
     for (region, result) in regions.iter().zip(join_all(queries).await) {
         match result {
             Ok(report) => reports.push(report),
-            Err(error) if error.has_code(ProblemCode::InternalError) => bail!("{region}: {error}"),
-            Err(error) => eprintln!("warning: no report from {region}: {error}"),
+            Err(error) if error.has_code(ProblemCode::InternalError) => {
+                verdict.violations.push(format!("{region}: {error}"));
+            }
+            Err(error) => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
         }
     }
-    Ok(reports)
+    verdict.violations.extend(find_violations(&reports)?);
+    let report = merge_reports(reports);
+    if let Some(report) = &report {
+        verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
+        verdict.unwitnessed_regions = wait_for_witnesses(client, report, witness_timeout).await;
+    }
+    let overview = Monitor::new(config)?.poll_overview().await;
+    verdict.add_alarms(&overview, report.as_ref());
+    let names = overview.links.iter().map(|link| &link.destination);
+    for name in names.filter(|name| only_region.is_none() && !all_regions.contains(name)) {
+        let cause = "the cluster file has no URL of it; add one, or pass --region";
+        verdict.unchecked_regions.insert(name.clone(), cause.into());
+    }
+    Ok((report, verdict))
+}
+
+impl Verdict {
+    fn add_alarms(&mut self, overview: &Overview, report: Option<&Reconciliation>) {
+        self.alarms.extend(overview.iter_alarm_notices().map(|notice| notice.text.clone()));
+        // The replica that gave a report may have stopped answering since.
+        let stopped = report.iter().flat_map(|report| &report.stopped_regions);
+        if self.alarms.is_empty() {
+            self.alarms.extend(stopped.map(|name| format!("ALARM: {name} is stopped.")));
+        }
+    }
+
+    fn list_failures(&self) -> Vec<String> {
+        let unchecked = self.unchecked_regions.iter();
+        let unchecked =
+            unchecked.map(|(region, cause)| format!("{region} was not checked: {cause}"));
+        self.alarms.iter().chain(&self.violations).cloned().chain(unchecked).collect()
+    }
+
+    /// Returns an empty string after a failure.
+    fn describe_success(&self) -> String {
+        match &self.unwitnessed_regions[..] {
+            _ if !self.list_failures().is_empty() => String::new(),
+            [] => "All equations hold.".into(),
+            regions => format!(
+                "Provisional: the figures balance, but no checkpoint has the current state of {}, \
+                 so a rewritten history there would not have been found.",
+                regions.join(", ")
+            ),
+        }
+    }
 }
 
 /// Returns the newest checkpoint's figures with every region's bank rows. A checkpoint covers
@@ -72,181 +156,41 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
     let mut merged = reports.pop()?;
     for report in reports {
         merged.sources.extend(report.sources);
+        merged.stopped_regions.extend(report.stopped_regions);
         merged.banks.extend(report.banks);
     }
     merged.banks.sort_by(|first, second| first.source.cmp(&second.source));
     Some(merged)
 }
 
-fn check_finality(report: &Reconciliation, regions: &[String]) -> Result<()> {
+fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
     ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
-    for region in regions {
-        let source = report.sources.get(region.as_str());
-        let source = source.with_context(|| format!("the report lacks region {region}"))?;
+    for (region, source) in &report.sources {
         ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
     }
+    let regions = &verdict.unwitnessed_regions;
+    ensure!(regions.is_empty(), "no checkpoint has the current state of {}", regions.join(", "));
     Ok(())
-}
-
-/// Checks each report's equations, and that reports of the same checkpoint are equal.
-fn find_violations(reports: &[Reconciliation]) -> Result<Vec<String>> {
-    let mut violations = Vec::new();
-    for (index, report) in reports.iter().enumerate() {
-        let prefix = format!("checkpoint {}", report.checkpoint);
-        for row in &report.banks {
-            violations.extend(check_bank_row(row)?);
-        }
-        match reports[..index].iter().find(|other| other.checkpoint == report.checkpoint) {
-            Some(other) if have_equal_checkpoints(other, report) => continue,
-            Some(_) => violations.push(format!("{prefix}: two regions report different contents")),
-            None => {}
-        }
-        violations.extend(check_equations(report)?.iter().map(|text| format!("{prefix}: {text}")));
-    }
-    Ok(violations)
-}
-
-fn have_equal_checkpoints(first: &Reconciliation, second: &Reconciliation) -> bool {
-    first.root == second.root && first.channels == second.channels && first.totals == second.totals
-}
-
-/// Returns the equation that `row` violates.
-fn check_bank_row(row: &BankReport) -> Result<Option<String>> {
-    let BankReport { source, destination, bank, currency, .. } = row;
-    let refunds: Vec<_> =
-        row.refunds.iter().map(|it| Tally { count: it.count, amount: it.amount.clone() }).collect();
-    let equation = if !is_sum(&row.sent, &[&row.credited, &row.refunded, &row.open])? {
-        "sent = credited + refunded + open"
-    } else if !is_sum(&row.refunded, &Vec::from_iter(&refunds))? {
-        "refunded = the sum of refunds"
-    } else {
-        return Ok(None);
-    };
-    Ok(Some(format!(
-        "{currency} of bank {bank} from {source} to {destination} violates {equation}"
-    )))
-}
-
-/// Returns whether `parts` add up to `total`, in count and amount.
-fn is_sum(total: &Tally, parts: &[&Tally]) -> Result<bool> {
-    Ok(u128::from(total.count) == parts.iter().map(|part| u128::from(part.count)).sum()
-        && sum_amounts([&total.amount])? == sum_amounts(parts.iter().map(|part| &part.amount))?)
-}
-
-/// Returns the equations that the checkpoint of `report` violates.
-fn check_equations(report: &Reconciliation) -> Result<Vec<String>> {
-    let mut violations = Vec::new();
-    for row in &report.channels {
-        let ChannelReport { source, destination, currency, sent, credited, refunded, open } = row;
-        if !is_sum(sent, &[credited, refunded, open])? {
-            let corridor = format!("{currency} from {source} to {destination}");
-            violations.push(format!("{corridor} violates sent = credited + refunded + open"));
-        }
-        if !report.totals.contains_key(currency) {
-            violations.push(format!("{currency} has transfers but no totals"));
-        }
-    }
-    for (currency, totals) in &report.totals {
-        let uses = [&totals.available, &totals.in_flight, &totals.redeemed];
-        if sum_amounts(uses)? != sum_amounts([&totals.issued])? {
-            violations
-                .push(format!("{currency} violates available + in_flight = issued - redeemed"));
-        }
-        let rows = report.channels.iter().filter(|row| row.currency == *currency);
-        if sum_amounts(rows.map(|row| &row.open.amount))? != sum_amounts([&totals.in_flight])? {
-            violations.push(format!("{currency} violates in_flight = the sum of open"));
-        }
-    }
-    Ok(violations)
-}
-
-/// Returns the sum in minor units. Reply amounts of one currency have the same number of decimals.
-fn sum_amounts<'a>(amounts: impl IntoIterator<Item = &'a Amount>) -> Result<u128> {
-    amounts.into_iter().try_fold(0_u128, |sum, amount| {
-        let minor_units = amount.replacen('.', "", 1).parse().ok();
-        let sum = minor_units.and_then(|minor_units| sum.checked_add(minor_units));
-        sum.with_context(|| format!("the report has an invalid amount {amount:?}"))
-    })
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use serde_json::json;
 
+    use super::equations::tests::build_report;
     use super::*;
 
-    fn build_report(edits: &[(&str, Value)]) -> Reconciliation {
-        let mut document = json!({
-            "checkpoint": 7,
-            "root": "ab",
-            "channels": [{
-                "source": "sg", "destination": "fra", "currency": "EUR",
-                "sent": {"count": 6, "amount": "6.00"},
-                "credited": {"count": 3, "amount": "3.25"},
-                "refunded": {"count": 2, "amount": "2.00"},
-                "open": {"count": 1, "amount": "0.75"},
-            }],
-            "totals": {"EUR": {
-                "issued": "100.00", "redeemed": "10.00", "available": "89.25",
-                "held": "1.75", "in_flight": "0.75",
-            }},
-            "sources": {"sg": {"height": 9, "time": "2026-01-01T00:00:00Z", "is_covered": true}},
-            "banks": [{
-                "source": "sg", "destination": "fra", "bank": 1, "currency": "EUR",
-                "sent": {"count": 6, "amount": "6.00"},
-                "credited": {"count": 2, "amount": "2.25"},
-                "refunded": {"count": 2, "amount": "2.00"},
-                "open": {"count": 2, "amount": "1.75"},
-                "refunds": [{"reason": "account_closed", "count": 2, "amount": "2.00"}],
-            }],
-        });
-        for (pointer, value) in edits {
-            *document.pointer_mut(pointer).unwrap() = value.clone();
-        }
-        serde_json::from_value(document).unwrap()
-    }
-
     #[test]
-    fn balanced_reports_have_no_violation() {
-        assert!(find_violations(&[build_report(&[]), build_report(&[])]).unwrap().is_empty());
-    }
-
-    #[test]
-    fn each_violated_equation_is_named() {
-        for (pointer, value, expected) in [
-            ("/channels/0/credited/count", json!(4), "sent = credited"),
-            ("/channels/0/refunded/amount", json!("2.01"), "sent = credited"),
-            ("/totals/EUR/available", json!("89.26"), "issued - redeemed"),
-            ("/channels", json!([]), "the sum of open"),
-            ("/banks/0/open/amount", json!("1.76"), "bank 1 from sg to fra violates sent"),
-            ("/banks/0/refunds/0/count", json!(1), "the sum of refunds"),
-            ("/totals", json!({}), "no totals"),
-        ] {
-            let violations = find_violations(&[build_report(&[(pointer, value)])]).unwrap();
-            assert!(matches!(&violations[..], [only] if only.contains(expected)), "{violations:?}");
-        }
-    }
-
-    #[test]
-    fn a_final_report_has_every_region_covered_and_no_open_hold() {
-        let check = |edits: &[_], region: &str| {
-            check_finality(&build_report(edits), &[region.to_owned()]).map_err(|it| it.to_string())
+    fn a_final_report_is_covered_and_witnessed_and_has_no_open_hold() {
+        let check = |edits: &[_], unwitnessed_regions| {
+            let verdict = Verdict { unwitnessed_regions, ..Verdict::default() };
+            check_finality(&build_report(edits), &verdict).map_err(|it| it.to_string())
         };
-        let (closed, uncovered) =
-            (("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false)));
-        assert_eq!(check(std::slice::from_ref(&closed), "sg"), Ok(()));
-        assert!(check(&[], "sg").unwrap_err().contains("open holds is 2"));
-        assert!(
-            check(std::slice::from_ref(&closed), "va").unwrap_err().contains("lacks region va")
-        );
-        assert!(check(&[closed, uncovered], "sg").unwrap_err().contains("does not cover sg"));
-    }
-
-    #[test]
-    fn different_roots_for_one_checkpoint_are_a_violation() {
-        let reports = [build_report(&[]), build_report(&[("/root", json!("cd"))])];
-        let expected = ["checkpoint 7: two regions report different contents"];
-        assert_eq!(find_violations(&reports).unwrap(), expected);
+        let edits = [("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false))];
+        assert_eq!(check(&edits[..1], vec![]), Ok(()));
+        assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
+        assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
+        assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
     }
 }

@@ -29,6 +29,7 @@ mod overload;
 mod proofs;
 mod reconciliation;
 mod replica_faults;
+mod reports;
 mod rolling_restart;
 mod storage_faults;
 mod support;

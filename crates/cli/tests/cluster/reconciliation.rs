@@ -51,6 +51,7 @@ async fn report_accounts_for_every_transfer_across_an_outage() {
     assert_eq!(summarize_banks(&report), expected);
     assert_eq!(report["banks"][1]["oldest_open"]["id"], json!(requests[1].id));
     assert_eq!(report["sources"]["sg"]["is_covered"], false);
+    assert_eq!(report["verdict"]["unwitnessed_regions"], json!(["fra", "sg"]));
 
     cluster.controller.heal(Some(REGIONS), false).await.unwrap();
     for request in &requests {

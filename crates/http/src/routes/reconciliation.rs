@@ -61,7 +61,10 @@ pub(crate) async fn get_reconciliation<B: Backend>(
     let renderer = &service.renderer;
     let source =
         api::ReportSource { height: report.height, time: convert_time(report.time_ms), is_covered };
+    let alarms = service.backend.get_status().alarms.into_iter().map(|alarm| alarm.region);
+    let stopped_regions = alarms.chain(published.checkpoint.cut.list_stopped_regions());
     Ok(encode_json(&api::Reconciliation {
+        stopped_regions: stopped_regions.map(|id| renderer.get_region_name(id)).collect(),
         checkpoint: published.checkpoint.number,
         root: published.root.to_string(),
         channels: books.corridors.iter().map(|row| render_corridor(renderer, row)).collect(),
