@@ -92,6 +92,21 @@ async fn documented_example_settles_a_cross_region_transfer() {
 }
 
 #[tokio::test]
+async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
+    let directory = tempfile::tempdir().unwrap();
+    let last_host = get_example().split('"').rfind(|text| text.ends_with(":7100")).unwrap();
+    let more_hosts = format!("{last_host}\", \"10.9.0.1:7100\", \"10.9.0.2:7100");
+    let output = run_init(directory.path(), &get_example().replace(last_host, &more_hosts)).await;
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{warnings}");
+    assert!(
+        warnings.contains("region sg tolerates no dead replica after a power cut"),
+        "{warnings}"
+    );
+    assert!(!warnings.contains("region fra"), "{warnings}");
+}
+
+#[tokio::test]
 async fn invalid_deployment_names_the_cause_and_writes_nothing() {
     let directory = tempfile::tempdir().unwrap();
     for (original, replacement, expected_message) in [
