@@ -40,6 +40,8 @@ pub struct RejoinConfig {
     pub marker: Option<Marker>,
     /// Number of simultaneous undetected rollbacks to survive. All members must use one value.
     pub tolerated_rollbacks: u8,
+    /// How long an election without a proven quorum waits for the voters outside its quorum.
+    pub voter_wait_ticks: u32,
     /// Why the data directory was formatted.
     pub disk: DiskOrigin,
 }

@@ -11,6 +11,7 @@ mod persistence;
 mod presence;
 mod read;
 mod translation;
+mod voter_wait;
 
 use std::io;
 
@@ -23,6 +24,7 @@ use self::leader::Leadership;
 use self::presence::Presence;
 use self::read::Reader;
 use self::translation::{convert_from_id, convert_to_id};
+use self::voter_wait::Electorate;
 use crate::configuration::{ActiveConfiguration, ConfigurationLog};
 use crate::message::{Body, Position};
 use crate::outbox::{Outbox, Outgoing};
@@ -47,7 +49,10 @@ pub struct Consensus<L: LogSource> {
     writes: Writes,
     outbox: Outbox,
     election: Election,
+    electorate: Electorate,
     following: Following,
+    /// A committed entry of this member that differs from one that a leader has committed.
+    conflict_index: Option<u64>,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     reader: Reader,
@@ -86,7 +91,9 @@ impl<L: LogSource> Consensus<L> {
             writes: Writes::new(recovered.hard_state),
             outbox: Outbox::new(config.max_message_bytes),
             election: Election::new(&config),
+            electorate: Electorate::default(),
             following: Following::default(),
+            conflict_index: None,
             leadership: None,
             reader: Reader::default(),
             presence: Presence::default(),
@@ -247,6 +254,13 @@ impl<L: LogSource> Consensus<L> {
     /// Returns how far this member's disk can be relied on.
     pub fn get_trust(&self) -> Trust {
         self.rejoin.get_trust()
+    }
+
+    /// Returns an index at which this member and a leader have committed different entries, which
+    /// takes more rollbacks than the group tolerates. The member neither replaces nor acknowledges
+    /// such an entry. The caller must stop it, and keep its log.
+    pub fn get_conflict_index(&self) -> Option<u64> {
+        self.conflict_index
     }
 
     fn get_leader(&self) -> Option<u8> {

@@ -27,6 +27,7 @@ mod outbox;
 mod output;
 mod quorum;
 mod rejoin;
+mod resumption;
 mod store;
 mod writes;
 
@@ -38,3 +39,4 @@ pub use message::{Message, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, Tally, Trust};
 pub use rejoin::{Marker, RejoinWait};
+pub use resumption::Resumption;

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Position;
 use crate::{
-    Config, DiskOrigin, Entry, HardState, LogSource, Recovered, RejoinConfig, Tally, Trust,
+    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RejoinConfig, Tally,
+    Trust,
 };
 
 const MARKER_VERSION: u8 = 1;
@@ -61,6 +62,9 @@ pub enum RejoinWait {
         /// How many more members must start, or be attested.
         missing_count: u8,
     },
+    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
+    /// voters.
+    Voters(MemberMask),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member is copying the log, up to the entry that admits it.
@@ -85,6 +89,11 @@ impl fmt::Display for RejoinWait {
                 "waiting for {missing_count} more member(s) to start or be attested; reachable: \
                  {} proven, {} unverified, {} behind",
                 reachable.proven_count, reachable.unverified_count, reachable.behind_count
+            ),
+            Self::Voters(voters) => write!(
+                formatter,
+                "no proven quorum; waiting a limited time for voters {:?}, which may have newer logs",
+                Vec::from_iter(voters.iter())
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
@@ -143,6 +152,10 @@ impl Rejoin {
 
     pub fn get_trust(&self) -> Trust {
         self.trust
+    }
+
+    pub fn get_identity(&self) -> (u64, Trust) {
+        (self.incarnation, self.trust)
     }
 
     pub fn is_proven(&self) -> bool {

@@ -2,7 +2,9 @@
 //!
 //! A vote or acknowledgement is recorded by its recipient when it is given, and counted by a
 //! separate action at any later time. That covers messages that outlive the memory of their
-//! sender. Replication copies the whole log. One member's disk is restored once.
+//! sender. Replication copies the whole log. Some members' disks are restored once, together.
+//!
+//! The pre-vote is one step, in which all voters compare their logs with the candidate's.
 
 use stateright::{Checker, Model, Property};
 use zledger_consensus::{QuorumRule, Trust};
@@ -10,7 +12,12 @@ use zledger_consensus::{QuorumRule, Trust};
 /// The rule, or a weakening of it that the checker must refute.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
+    /// The wait for all voters may expire at any time.
     Complete,
+    /// That wait never expires.
+    AllVoters,
+    /// As `AllVoters`, but a leader counts an unverified incarnation that it has not waited for.
+    AllVotersOnlyInElections,
     /// A restored member is trusted at once.
     PlainRaft,
     /// A member is proven once its log matches that of the leader that it helped to elect.
@@ -48,12 +55,15 @@ struct Member {
     /// The entries in which this incarnation is admitted, as (term, log length).
     admissions: Vec<(u8, usize)>,
     has_voted: bool,
+    /// The members, as a bit set, whose unverified incarnation counts for this candidate or leader.
+    electorate: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     members: Vec<Member>,
-    backup: Option<Disk>,
+    /// One disk for each restored member.
+    backups: Option<Vec<Disk>>,
     is_restored: bool,
     reboot_count: u8,
     committed: Vec<Entry>,
@@ -82,7 +92,7 @@ struct Group {
     member_count: usize,
     /// Each member that campaigns, with the terms in which it does.
     campaigns: &'static [(usize, &'static [u8])],
-    restored_member: usize,
+    restored_members: &'static [usize],
     max_reboot_count: u8,
 }
 
@@ -97,6 +107,9 @@ impl Member {
     fn set_role(&mut self, role: Role) {
         self.role = role;
         self.replies.fill(None);
+        if role == Role::Follower {
+            self.electorate = 0;
+        }
     }
 
     fn restart(&mut self, trust: Trust) {
@@ -110,6 +123,13 @@ impl Member {
     }
 }
 
+impl State {
+    fn restart_member(&mut self, index: usize, trust: Trust) {
+        self.members[index].restart(trust);
+        self.members.iter_mut().for_each(|member| member.electorate &= !(1 << index));
+    }
+}
+
 fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
@@ -120,14 +140,33 @@ impl Group {
     }
 
     /// Returns whether `member` and the members that replied with `log_length` or more are a quorum.
-    fn has_quorum(&self, member: &Member, log_length: usize) -> bool {
+    fn has_quorum(&self, member: &Member, index: usize, log_length: usize) -> bool {
         let replies = member.replies.iter().flatten().filter(|reply| reply.0 >= log_length);
-        self.get_rule().is_quorum(replies.map(|reply| reply.1).chain([member.trust]).collect())
+        let own_trust = self.get_counted_trust(member, index, member.trust);
+        self.get_rule().is_quorum(replies.map(|reply| reply.1).chain([own_trust]).collect())
     }
 
-    fn start_campaign(&self, member: &mut Member, index: usize, term: u8) -> Option<()> {
+    /// Returns how the member at `index`, which has `trust`, counts for `recipient`.
+    fn get_counted_trust(&self, recipient: &Member, index: usize, trust: Trust) -> Trust {
+        let needs_wait = match self.variant {
+            Variant::AllVoters => true,
+            Variant::AllVotersOnlyInElections => recipient.role != Role::Leader,
+            _ => false,
+        };
+        let is_excluded = needs_wait && recipient.electorate & (1 << index) == 0;
+        if trust == Trust::Unverified && is_excluded { Trust::Behind } else { trust }
+    }
+
+    fn start_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
+        let position = state.members[index].get_log_position();
+        let is_granting = |it: &Member| it.disk.term < term && it.get_log_position() <= position;
+        let has_all_voters =
+            matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
+                && state.members.iter().all(is_granting);
+        let member = &mut state.members[index];
         require(member.disk.term < term && self.get_rule().is_voter(member.trust))?;
         member.observe_term(term);
+        member.electorate = if has_all_voters { u8::MAX } else { 0 };
         member.disk.vote = Some(index);
         member.set_role(Role::Candidate);
         Some(())
@@ -143,14 +182,15 @@ impl Group {
         if is_free && candidate.get_log_position() >= voter.get_log_position() {
             voter.disk.vote = Some(candidate_index);
             voter.has_voted = self.variant == Variant::ProvenByMatchingLog;
-            candidate.replies[index] = Some((0, voter.trust));
+            candidate.replies[index] =
+                Some((0, self.get_counted_trust(candidate, index, voter.trust)));
         }
         Some(())
     }
 
     fn win_election(&self, state: &mut State, index: usize) -> Option<()> {
         let member = &mut state.members[index];
-        require(member.role == Role::Candidate && self.has_quorum(member, 0))?;
+        require(member.role == Role::Candidate && self.has_quorum(member, index, 0))?;
         member.set_role(Role::Leader);
         let term = member.disk.term;
         member.disk.log.push(Entry { term });
@@ -184,7 +224,8 @@ impl Group {
         if follower.has_voted {
             follower.trust = Trust::Proven;
         }
-        leader.replies[index] = Some((leader.disk.log.len(), follower.trust));
+        let trust = self.get_counted_trust(leader, index, follower.trust);
+        leader.replies[index] = Some((leader.disk.log.len(), trust));
         Some(())
     }
 
@@ -192,7 +233,7 @@ impl Group {
     fn commit_log(&self, state: &mut State, index: usize) -> Option<()> {
         let leader = &state.members[index];
         require(leader.role == Role::Leader)?;
-        let length = (1..=leader.disk.log.len()).rfind(|&it| self.has_quorum(leader, it))?;
+        let length = (1..=leader.disk.log.len()).rfind(|&it| self.has_quorum(leader, index, it))?;
         let prefix = &leader.disk.log[..length];
         if prefix.starts_with(&state.committed) {
             state.committed = prefix.to_vec();
@@ -213,15 +254,21 @@ impl Group {
     }
 
     fn reboot_member(&self, state: &mut State, index: usize) -> Option<()> {
-        state.members[index].restart(Trust::Unverified);
+        state.restart_member(index, Trust::Unverified);
         state.reboot_count += 1;
         require(state.reboot_count <= self.max_reboot_count)
     }
 
-    fn restore_disk(&self, state: &mut State, trust: Trust) -> Option<()> {
-        let member = &mut state.members[self.restored_member];
-        member.disk = state.backup.take()?;
-        member.restart(if self.variant == Variant::PlainRaft { Trust::Proven } else { trust });
+    fn list_restored_disks(&self, members: &[Member]) -> Vec<Disk> {
+        self.restored_members.iter().map(|&index| members[index].disk.clone()).collect()
+    }
+
+    fn restore_disks(&self, state: &mut State, trust: Trust) -> Option<()> {
+        let trust = if self.variant == Variant::PlainRaft { Trust::Proven } else { trust };
+        for (&index, disk) in self.restored_members.iter().zip(state.backups.take()?) {
+            state.members[index].disk = disk;
+            state.restart_member(index, trust);
+        }
         state.is_restored = true;
         Some(())
     }
@@ -239,10 +286,11 @@ impl Model for Group {
             replies: vec![None; self.member_count],
             admissions: Vec::new(),
             has_voted: false,
+            electorate: 0,
         };
         vec![State {
             members: vec![member; self.member_count],
-            backup: Some(Disk::default()),
+            backups: Some(vec![Disk::default(); self.restored_members.len()]),
             is_restored: false,
             reboot_count: 0,
             committed: Vec::new(),
@@ -271,9 +319,7 @@ impl Model for Group {
         let mut next = previous.clone();
         let state = &mut next;
         match action {
-            Action::Campaign { candidate, term } => {
-                self.start_campaign(&mut state.members[candidate], candidate, term)?
-            }
+            Action::Campaign { candidate, term } => self.start_campaign(state, candidate, term)?,
             Action::Vote { candidate, voter } => self.grant_vote(state, candidate, voter)?,
             Action::Win(index) => self.win_election(state, index)?,
             Action::Admit(leader) => self.admit_members(state, leader)?,
@@ -284,9 +330,9 @@ impl Model for Group {
             Action::Prove(index) => self.prove_member(state, index)?,
             Action::Reboot(index) => self.reboot_member(state, index)?,
             Action::BackUp => {
-                *state.backup.as_mut()? = state.members[self.restored_member].disk.clone();
+                *state.backups.as_mut()? = self.list_restored_disks(&state.members);
             }
-            Action::Restore(trust) => self.restore_disk(state, trust)?,
+            Action::Restore(trust) => self.restore_disks(state, trust)?,
         }
         Some(next)
     }
@@ -295,7 +341,8 @@ impl Model for Group {
         vec![
             Property::always("safety", |_, state: &State| !state.is_violated),
             Property::sometimes("rejoin", |group: &Self, state: &State| {
-                state.is_restored && state.members[group.restored_member].trust == Trust::Proven
+                let is_proven = |&index: &usize| state.members[index].trust == Trust::Proven;
+                state.is_restored && group.restored_members.iter().all(is_proven)
             }),
         ]
     }
@@ -305,7 +352,7 @@ const THREE_MEMBERS: Group = Group {
     variant: Variant::Complete,
     member_count: 3,
     campaigns: &[(0, &[1, 2]), (1, &[1, 2]), (2, &[1, 2])],
-    restored_member: 0,
+    restored_members: &[0],
     max_reboot_count: 0,
 };
 
@@ -313,9 +360,12 @@ const THREE_MEMBERS: Group = Group {
 const FIVE_MEMBERS: Group = Group {
     member_count: 5,
     campaigns: &[(0, &[1]), (1, &[2])],
-    restored_member: 2,
+    restored_members: &[2],
     ..THREE_MEMBERS
 };
+
+/// The smallest group in which two restored disks and the stale ones are a quorum.
+const TWO_ROLLBACKS: Group = Group { restored_members: &[2, 3], ..FIVE_MEMBERS };
 
 fn assert_safety(group: Group) {
     let checker = group.checker().spawn_bfs().join();
@@ -363,4 +413,20 @@ fn repeating_a_vote_is_unsafe() {
 #[test]
 fn proof_by_matching_log_is_unsafe() {
     assert_counterexample(Group { variant: Variant::ProvenByMatchingLog, ..FIVE_MEMBERS });
+}
+
+#[test]
+#[ignore = "explores over a million states"]
+fn two_rollbacks_are_safe_while_elections_wait_for_all_voters() {
+    assert_safety(Group { variant: Variant::AllVoters, ..TWO_ROLLBACKS });
+}
+
+#[test]
+fn two_rollbacks_are_unsafe_once_the_wait_expires() {
+    assert_counterexample(TWO_ROLLBACKS);
+}
+
+#[test]
+fn two_rollbacks_are_unsafe_if_a_leader_counts_them_without_an_election() {
+    assert_counterexample(Group { variant: Variant::AllVotersOnlyInElections, ..TWO_ROLLBACKS });
 }

@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
 use zledger_types::{
-    CertifiedHead, Genesis, Head, LinkSettings, Membership, RegionId, RegionView, Signer,
+    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, RegionId, RegionView, Signer,
 };
 
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::node::{HeadVerdict, Leadership};
 use crate::peer_versions::PeerVersions;
 use crate::{Health, Settings};
 
@@ -38,6 +39,10 @@ pub(crate) struct Context {
     pub history: History,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
+    /// What the other regions say about the heads of a leadership.
+    pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
+    /// Whether writes wait for that verdict.
+    pub is_waiting_for_regions: AtomicBool,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
     /// The head of the last executed seal.
@@ -91,6 +96,12 @@ impl Context {
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
         self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
+    }
+
+    /// Returns the kind of the executed alarm that says that this region lost or forked its history.
+    pub fn get_history_alarm_kind(&self) -> Option<AlarmKind> {
+        let kind = self.history.get_view().peers[self.region().index()].alarm.as_ref()?.kind;
+        matches!(kind, AlarmKind::Rollback | AlarmKind::Fork).then_some(kind)
     }
 
     pub fn get_leader(&self) -> Option<u8> {

@@ -12,12 +12,12 @@ use zledger_storage::{
     Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
     is_unfinished_snapshot_name,
 };
-use zledger_types::Quarantine;
 use zledger_types::encoding::Format;
+use zledger_types::{Quarantine, QuarantineKind};
 
 use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
 use crate::node::StoredMarker;
-use crate::settings::TICK_US;
+use crate::settings::{TICK_US, UNPROVEN_WAIT_US};
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
 
@@ -32,9 +32,16 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
-            Self::Quarantine(Quarantine { cause, .. }) => format!(
-                "an operator to empty its data directory and run \
+            Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
+                format!(
+                    "an operator to move its data directory aside, as evidence, and run \
                  `zledger server --config FILE --format replacement`, because {cause}"
+                )
+            }
+            // The majority may be the side that is wrong, after more rollbacks than it tolerates.
+            Self::Quarantine(Quarantine { kind: QuarantineKind::Divergence, cause }) => format!(
+                "an operator to find out which history is right (docs/storage.md, Quarantine). \
+                 Keep its data directory, because {cause}"
             ),
         }
     }
@@ -169,6 +176,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
             incarnation: config.incarnation,
             marker: decode_marker(config).map(|marker| marker.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
+            voter_wait_ticks: (UNPROVEN_WAIT_US / TICK_US) as u32,
             disk: origin,
         }),
     }

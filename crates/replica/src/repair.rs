@@ -160,6 +160,12 @@ impl RepairHost {
             voters,
         } = reply;
         let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
+        // A peer that has committed another entry there, or is proven and lacks it, may be of a
+        // region that has lost history. Its log must neither fill nor shorten this one.
+        let is_next_committed = gap.indexes.end <= own_commit_index;
+        if is_next_committed && !has_next_entry && gap.indexes.end <= commit_index {
+            return Ok(());
+        }
         entries.retain(|entry| has_next_entry || entry.index <= commit_index.min(own_commit_index));
         let expected_indexes = gap.indexes.clone().take(entries.len());
         if !entries.is_empty() && entries.iter().map(|entry| entry.index).eq(expected_indexes) {
@@ -169,7 +175,7 @@ impl RepairHost {
             // The entries after the gap were not committed when that leader was elected, and may
             // exist nowhere else. The replica gives them up, and rejoins as one that is behind.
             self.finish_repair(true, context)
-        } else if is_proven_without_leader && !has_next_entry {
+        } else if is_proven_without_leader && !has_next_entry && !is_next_committed {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
             self.lacking_peers.insert(from);

@@ -88,6 +88,8 @@ impl<P: Ports> Replica<P> {
             settings,
             mirror: mirror_reader,
             consensus_status: Mutex::new(consensus.get_status()),
+            head_verdict: Mutex::default(),
+            is_waiting_for_regions: false.into(),
             round_trips_ms: Mutex::default(),
             executed_head: Mutex::default(),
             certified_head: Mutex::default(),

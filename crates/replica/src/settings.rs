@@ -5,6 +5,9 @@ use zledger_types::LinkSettings;
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
+/// How long a region without a proven quorum waits for its other voters, and then for the other
+/// regions.
+pub(crate) const UNPROVEN_WAIT_US: u64 = 10_000_000;
 
 /// Timeouts, limits and budgets.
 #[derive(Clone, Debug)]

@@ -1,10 +1,13 @@
 //! Election timeouts, fast failover, and the counting of votes.
 
+use std::ops::Range;
+
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
 use crate::{Config, LogSource, Trust};
@@ -16,6 +19,10 @@ const FAILOVER_SPACING_TICKS: u32 = 2;
 /// For this many ticks after a disconnect, messages from that leader are taken to predate it. They
 /// would otherwise renew the lease of a dead leader, and cancel the failover.
 const DRAIN_TICKS: u32 = 2;
+
+/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
+/// term that only this voter remembers, different entries would pass as equal when it returns.
+const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
     random: Xoshiro256PlusPlus,
@@ -113,6 +120,9 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.is_only_voter() {
             self.run_raft(|raft| raft.become_candidate());
+            if !self.rejoin.is_proven() {
+                self.record_electorate(&[]);
+            }
         } else {
             self.step_raft(eraftpb::Message {
                 msg_type: MessageType::MsgHup,
@@ -183,9 +193,7 @@ impl<L: LogSource> Consensus<L> {
         let is_solicited =
             is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
         if is_solicited && (self.raft.state, sender.term) == (role, term) {
-            for voter in self.record_grant(sender) {
-                self.step_raft(voter.create_message(msg_type));
-            }
+            self.record_grant(sender, msg_type);
         }
     }
 
@@ -197,8 +205,8 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Records a grant for the current campaign. Returns all grants once they form a quorum.
-    fn record_grant(&mut self, voter: Sender) -> Vec<Sender> {
+    /// Records a grant for the current campaign, and advances the campaign once it has a quorum.
+    fn record_grant(&mut self, voter: Sender, msg_type: MessageType) {
         let election = &mut self.election;
         let campaign = (self.raft.state, self.raft.term);
         if std::mem::replace(&mut election.campaign, campaign) != campaign {
@@ -206,15 +214,32 @@ impl<L: LogSource> Consensus<L> {
         }
         election.grants.retain(|grant| grant.member != voter.member);
         election.grants.push(voter);
-        let get_trust = |member| {
-            let grant = self.election.grants.iter().find(|grant| grant.member == member);
-            let own_trust = (member == self.config.member).then(|| self.rejoin.get_trust());
-            own_trust.or(grant.map(|grant| grant.trust))
-        };
+        let grants = &self.election.grants;
+        if self.raft.state == StateRole::PreCandidate {
+            if let Some(quorum) = self.evaluate_pre_vote(grants) {
+                self.start_vote(quorum);
+            }
+            return;
+        }
+        let get_trust =
+            |member| Some(self.get_counted_trust(member, self.find_grant(grants, member)?));
         if self.count_missing(get_trust) == 0 {
-            std::mem::take(&mut self.election.grants)
-        } else {
-            Default::default()
+            for voter in std::mem::take(&mut self.election.grants) {
+                self.step_raft(voter.create_message(msg_type));
+            }
+        }
+    }
+
+    /// Follows a successful pre-vote with the vote.
+    fn start_vote(&mut self, quorum: PreVoteQuorum) {
+        let grants = std::mem::take(&mut self.election.grants);
+        if quorum == PreVoteQuorum::AfterTimeout {
+            let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
+            self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
+        }
+        self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
+        if quorum != PreVoteQuorum::Proven {
+            self.record_electorate(&grants);
         }
     }
 

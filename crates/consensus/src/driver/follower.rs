@@ -34,8 +34,24 @@ impl<L: LogSource> Consensus<L> {
         entries: Vec<Entry>,
         commit_index: u64,
     ) {
-        // The leader retransmits what a follower with a stalled disk drops.
-        if !self.is_write_backlogged() {
+        let end_index = previous.index + entries.len() as u64;
+        let has_rejoin = self.config.rejoin.is_some();
+        if has_rejoin && let Some(index) = self.find_committed_conflict(previous, &entries) {
+            // A deposed leader can have another entry there, but cannot have committed it.
+            if index <= commit_index {
+                self.conflict_index.get_or_insert(index);
+            }
+            self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
+        } else if has_rejoin && previous.index < self.raft.raft_log.committed {
+            // raft-rs would acknowledge all committed entries, also those that it has not compared.
+            let index = end_index.min(self.raft.raft_log.committed);
+            self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
+            if self.is_current_leader(sender) {
+                self.following.record_match(index);
+                self.send(sender.member, Body::AppendAccepted { index });
+            }
+        } else if !self.is_write_backlogged() {
+            // The leader retransmits what a follower with a stalled disk drops.
             let configurations = ConfigurationLog::find_entries(&entries);
             let mut message = sender.create_message(MessageType::MsgAppend);
             message.index = previous.index;
@@ -62,6 +78,15 @@ impl<L: LogSource> Consensus<L> {
             log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
             self.update_active_configuration();
         }
+    }
+
+    /// Returns the first index at which a leader's entries differ from committed ones.
+    fn find_committed_conflict(&self, previous: Position, entries: &[Entry]) -> Option<u64> {
+        let log = &self.raft.raft_log;
+        let positions = entries.iter().map(|it| Position { index: it.index, term: it.term });
+        let mut committed =
+            [previous].into_iter().chain(positions).take_while(|it| it.index <= log.committed);
+        committed.find(|it| !log.match_term(it.index, it.term)).map(|it| it.index)
     }
 
     fn is_current_leader(&self, sender: Sender) -> bool {

@@ -112,6 +112,7 @@ impl<L: LogSource> Consensus<L> {
             members: Box::new([MemberState::default(); 256]),
         });
         self.election.cancel_failover();
+        self.mark_unproven_election();
     }
 
     pub(super) fn step_down(&mut self) {
@@ -183,7 +184,7 @@ impl<L: LogSource> Consensus<L> {
         let members = self.active_configuration.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
-            Some((self.rejoin.get_incarnation(), self.rejoin.get_trust()));
+            Some(self.rejoin.get_identity());
         let mut unproven = Vec::new();
         for member in members.iter() {
             let state = &mut leadership.members[usize::from(member)];
@@ -258,8 +259,9 @@ impl<L: LogSource> Consensus<L> {
             for (value, voter) in values.iter_mut().zip(voters.iter()) {
                 let state = &leadership.members[usize::from(voter)];
                 if voter == self.config.member {
-                    *value = (own_value, self.rejoin.get_trust());
-                } else if let Some((_, trust)) = state.identity {
+                    *value = (own_value, self.get_counted_trust(voter, self.rejoin.get_identity()));
+                } else if let Some(identity) = state.identity {
+                    let trust = self.get_counted_trust(voter, identity);
                     *value = (get_peer_value(state, self.get_progress(voter)), trust);
                 }
             }

@@ -2,10 +2,19 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, RejoinWait};
+use crate::{DiskOrigin, LogSource, RejoinWait, Trust};
 
-/// The sender and arrival tick of the latest message from each member.
-pub(super) struct Presence(Box<[Option<(Sender, u64)>; 256]>);
+/// Indexed by member.
+pub(super) struct Presence(Box<[Option<Contact>; 256]>);
+
+#[derive(Clone, Copy)]
+struct Contact {
+    /// The sender of the latest message.
+    sender: Sender,
+    /// The arrival of the first and of the latest message from that incarnation.
+    first_tick: u64,
+    last_tick: u64,
+}
 
 impl Default for Presence {
     fn default() -> Self {
@@ -15,11 +24,14 @@ impl Default for Presence {
 
 impl Presence {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
-        self.0[usize::from(sender.member)] = Some((sender, tick));
+        let contact = &mut self.0[usize::from(sender.member)];
+        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
+        let first_tick = previous.map_or(tick, |it| it.first_tick);
+        *contact = Some(Contact { sender, first_tick, last_tick: tick });
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
-        self.0[usize::from(member)].map_or(0, |(sender, _)| sender.incarnation)
+        self.0[usize::from(member)].map_or(0, |contact| contact.sender.incarnation)
     }
 }
 
@@ -45,7 +57,24 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn is_heard_within(&self, peer: u8, max_age_ticks: u64) -> bool {
         let latest = self.presence.0[usize::from(peer)];
-        latest.is_some_and(|(_, tick)| self.tick_count - tick <= max_age_ticks)
+        latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
+    }
+
+    /// Returns for how long this member has known the latest incarnation of `member`.
+    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
+        if member == self.config.member {
+            return self.tick_count;
+        }
+        self.presence.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
+    }
+
+    /// Returns the trust of `member` if it is this member, or was heard from recently.
+    pub(super) fn get_reachable_trust(&self, member: u8) -> Option<Trust> {
+        if member == self.config.member {
+            return Some(self.rejoin.get_trust());
+        }
+        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
+        self.presence.0[usize::from(member)].filter(|_| is_heard).map(|it| it.sender.trust)
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
@@ -63,15 +92,17 @@ impl<L: LogSource> Consensus<L> {
     }
 
     fn get_leaderless_wait(&self) -> RejoinWait {
-        let max_age_ticks = 3 * u64::from(self.config.election_ticks);
-        let get_trust = |member| match self.presence.0[usize::from(member)] {
-            _ if member == self.config.member => Some(self.rejoin.get_trust()),
-            Some((sender, _)) if self.is_heard_within(member, max_age_ticks) => Some(sender.trust),
-            _ => None,
+        let get_trust = |member| self.get_reachable_trust(member);
+        let get_proven_trust = |member| {
+            get_trust(member).map(|it| if it == Trust::Proven { it } else { Trust::Behind })
         };
+        let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_trust).collect();
         match self.count_missing(get_trust) {
+            0 if unreachable.count_members() > 0 && self.count_missing(get_proven_trust) > 0 => {
+                RejoinWait::Voters(unreachable)
+            }
             0 => RejoinWait::Election,
             missing_count => RejoinWait::Members { reachable, missing_count },
         }

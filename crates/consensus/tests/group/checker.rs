@@ -45,6 +45,10 @@ impl Checker {
         }
     }
 
+    pub fn report_conflict(&mut self, index: u64) {
+        self.report(Violation::CommittedEntryChanged { index });
+    }
+
     fn report(&mut self, violation: Violation) {
         self.violation.get_or_insert(violation);
     }

@@ -43,6 +43,10 @@ impl Options {
             cache_bytes: 16_384,
         }
     }
+
+    pub fn get_voter_wait_ticks(&self) -> u32 {
+        8 * self.election_ticks
+    }
 }
 
 /// Probabilities per message, and per step for syncs.
@@ -346,6 +350,7 @@ impl Cluster {
                 incarnation,
                 marker: *marker,
                 tolerated_rollbacks,
+                voter_wait_ticks: self.options.get_voter_wait_ticks(),
                 disk: origin,
             }),
         };
@@ -382,6 +387,9 @@ impl Cluster {
         member.marker = output.marker.or(member.marker);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
+        if let Some(index) = process.consensus.get_conflict_index() {
+            self.checker.report_conflict(index);
+        }
         if status.is_leader {
             self.checker.check_leader(status.term, process.incarnation);
         }

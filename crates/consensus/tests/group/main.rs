@@ -10,3 +10,4 @@ mod randomized;
 mod reads;
 mod rejoin;
 mod replication;
+mod voter_wait;

@@ -138,14 +138,16 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
 }
 
 #[test]
-fn leader_admits_rebooted_followers_with_the_enlarged_quorum() {
-    let mut cluster = Cluster::start(Options::new(7));
-    let (leader, followers) = cluster.get_roles();
-    let term = cluster.get_status(leader).term;
-    cluster.cut_power(&followers);
-    cluster.start_members(&followers[..4]);
-    cluster.assert_convergence();
-    assert_eq!(cluster.get_status(leader).term, term);
+fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
+    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 4, false)] {
+        let mut cluster = Cluster::start(Options::new(7));
+        let (leader, followers) = cluster.get_roles();
+        let term = cluster.get_status(leader).term;
+        cluster.cut_power(&followers[..rebooted_count]);
+        cluster.start_members(&followers[..running_count]);
+        cluster.assert_convergence();
+        assert_eq!(cluster.get_status(leader).term == term, keeps_term);
+    }
 }
 
 #[test]

@@ -9,7 +9,9 @@
 
 use std::collections::VecDeque;
 
-use zledger_types::{BankId, Block, Command, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
+use zledger_types::{
+    BankId, Block, Command, Control, MAX_BATCH_SIZE, Now, Position, RegionId, Request,
+};
 
 use super::admission::RecentKeys;
 use super::pacer::Pacer;
@@ -83,8 +85,11 @@ struct Unexecuted {
 pub(super) struct Batcher {
     region: RegionId,
     keys: RecentKeys,
+    /// The block of the last member command, which outdates the check of any other.
+    member_command_height: u64,
     small: FairQueue<BankId, Queued>,
     large: FairQueue<BankId, Queued>,
+    are_submissions_paused: bool,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
     unexecuted: VecDeque<Unexecuted>,
@@ -98,8 +103,10 @@ impl Batcher {
         Self {
             region,
             keys: RecentKeys::new(last_height),
+            member_command_height: 0,
             small: FairQueue::new(MAX_QUEUE_WEIGHT),
             large: FairQueue::new(MAX_QUEUE_WEIGHT),
+            are_submissions_paused: false,
             controls: Queue::new(),
             deliveries: Queue::new(),
             unexecuted: VecDeque::new(),
@@ -119,6 +126,11 @@ impl Batcher {
         let bank = submission.requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let queued = Queued { origin, submission, arrived_at_us: now.monotonic_us };
         queue.push(bank, queued, weight).map_err(|_| SubmitError::Overloaded)
+    }
+
+    /// While set, submissions stay queued and rounds have only commands.
+    pub fn set_submissions_paused(&mut self, is_paused: bool) {
+        self.are_submissions_paused = is_paused;
     }
 
     /// The gateway and the mirror bound how many commands they have outstanding.
@@ -144,7 +156,8 @@ impl Batcher {
 
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
-        if !(self.small.is_empty() && self.large.is_empty() && self.controls.items.is_empty()) {
+        let has_submissions = !(self.small.is_empty() && self.large.is_empty());
+        if (has_submissions && !self.are_submissions_paused) || !self.controls.items.is_empty() {
             0
         } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
@@ -157,13 +170,23 @@ impl Batcher {
     /// that it took.
     pub fn build_round(&mut self, height: u64, now: Now) -> (Vec<Block>, Vec<Answer>) {
         let [small_weight, large_weight, control_weight] = ROUND_WEIGHTS;
-        let (small, large) = (self.small.take(small_weight), self.large.take(large_weight));
+        let (small, large) = if self.are_submissions_paused {
+            Default::default()
+        } else {
+            (self.small.take(small_weight), self.large.take(large_weight))
+        };
+        let has_alarm = (self.controls.items.iter())
+            .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
         let mut commands = self.controls.take(control_weight);
         let delivery_weight = self.take_deliveries(&mut commands);
         let has_slice = delivery_weight > MAX_SMALL_WEIGHT;
         let is_split = !small.is_empty() && (has_slice || !large.is_empty());
         let last = usize::from(is_split);
         let last_height = height + last as u64;
+        // A replica that has not executed the alarm may have accepted a write that it forbids.
+        if has_alarm {
+            self.keys.raise_floor(last_height);
+        }
 
         let arrival_times_us = small.iter().map(|queued| queued.arrived_at_us).collect();
         self.unexecuted.push_back(Unexecuted { height, has_slice: false, arrival_times_us });
@@ -208,9 +231,15 @@ impl Batcher {
         height: u64,
         block: &mut Block,
     ) -> Result<AssignedPositions, SubmitError> {
+        let is_member_command = submission.is_member_command();
         let Submission { covered_height, requests } = submission;
-        if covered_height < self.keys.floor_height() {
+        if covered_height < self.keys.floor_height()
+            || (is_member_command && covered_height < self.member_command_height)
+        {
             return Err(SubmitError::StaleLookup);
+        }
+        if is_member_command {
+            self.member_command_height = height;
         }
         let positions = requests.into_iter().map(|request| {
             let next = Position { height, index: block.requests.len() as u32 };

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::{DiskOrigin, Status};
-use zledger_types::{Command, Control, DiskAttestation};
+use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 
 use super::handover::SlowDiskDetector;
 use super::{Node, NodeMessage};
 use crate::Ports;
+use crate::health::create_quarantine_error;
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
@@ -30,6 +31,13 @@ impl Node {
     pub(super) fn poll_disk(&mut self, ports: &impl Ports) -> io::Result<()> {
         let (health, status) = (&self.context.health, self.consensus.get_status());
         health.check_running()?;
+        if let Some(height) = self.consensus.get_conflict_index() {
+            let cause = format!(
+                "the leader has committed another block at height {height} than this replica, so \
+                 the region has lost acknowledged history, and this log may be its only copy"
+            );
+            return Err(create_quarantine_error(QuarantineKind::Divergence, cause));
+        }
         if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
             health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
         }

@@ -3,7 +3,8 @@
 //!
 //! One entry does both, so the voters of consensus are always those of the latest recorded set. And
 //! the old voters stay in charge until a majority of them has signed, so a change needs no replica
-//! that Raft would not have needed anyway.
+//! that Raft would not have needed anyway. They also stay in charge while the new voters have no
+//! majority that keeps up.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -13,10 +14,11 @@ use futures_channel::oneshot;
 use zledger_consensus::{Configuration, MemberMask};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, Command, Control, EndorsedMemberSet, MemberSet, Membership, Now, ReplicaSignature,
+    AdminAction, Block, Command, Control, EndorsedMemberSet, MemberSet, Membership, Now,
+    ReplicaSignature, Request,
 };
 
-use super::{Node, NodeMessage, TICK_US};
+use super::{Node, NodeMessage, Submission, TICK_US};
 use crate::Ports;
 
 /// How long a leader tries to hand over to a successor that has yet to be sent all entries.
@@ -24,7 +26,7 @@ const TRANSFER_TIMEOUT_US: u64 = 1_000_000;
 
 /// An operator's request to the node.
 pub enum MembershipInput {
-    /// Asks for the members that are proven and keep up. Only a leader answers.
+    /// Asks for the members that are proven and keep up. Only a leader that accepts writes answers.
     ListCurrent(oneshot::Sender<MemberMask>),
     /// Hands the leadership over to one of these replicas.
     TransferLeadership(MemberMask),
@@ -48,10 +50,23 @@ impl MembershipState {
     }
 }
 
+impl Submission {
+    /// Returns whether it was checked against the members that keep up with the sender as leader.
+    pub(super) fn is_member_command(&self) -> bool {
+        matches!(&self.requests[..], [Request::Administer(request)] if matches!(
+            request.action,
+            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_)
+        ))
+    }
+}
+
 impl Node {
     pub(super) fn handle_membership_input(&mut self, input: MembershipInput, now: Now) {
         match input {
-            MembershipInput::ListCurrent(reply) if self.consensus.get_status().is_leader => {
+            // A command would wait for the end of a resumption, and its check become outdated.
+            MembershipInput::ListCurrent(reply)
+                if self.consensus.get_status().is_leader && self.resumption.is_none() =>
+            {
                 _ = reply.send(self.consensus.list_current());
             }
             MembershipInput::ListCurrent(_) => {}
@@ -121,6 +136,13 @@ impl Node {
         let signatures = self.membership.get_signatures(pending);
         if signatures.len() < membership.get_current().get_majority()
             || self.consensus.get_configuration().number >= pending.number
+        {
+            return;
+        }
+        // Replicas may have failed since the command's check. The entry takes effect at once, and
+        // would then stop a region that the old voters can still run.
+        let current = self.consensus.list_current();
+        if pending.list_voters().filter(|&it| current.contains(it)).count() < pending.get_majority()
         {
             return;
         }

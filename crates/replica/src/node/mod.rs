@@ -13,6 +13,8 @@ mod pacer;
 mod pending;
 mod proposal;
 mod reads;
+#[expect(dead_code, reason = "the gateway does not report its verdict yet")]
+mod resumption;
 mod seal_timer;
 
 use std::collections::VecDeque;
@@ -35,6 +37,8 @@ pub use self::message::{
 };
 use self::pending::PendingSubmissions;
 use self::reads::Reads;
+pub(crate) use self::resumption::HeadVerdict;
+use self::resumption::UnconfirmedResumption;
 use crate::context::Context;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
@@ -71,6 +75,7 @@ pub struct Node {
     next_expiry_us: u64,
     disk: DiskState,
     membership: MembershipState,
+    resumption: Option<UnconfirmedResumption>,
 }
 
 impl Node {
@@ -91,6 +96,7 @@ impl Node {
             next_expiry_us: 0,
             disk: DiskState::default(),
             membership: MembershipState::default(),
+            resumption: None,
         }
     }
 
@@ -238,7 +244,9 @@ impl Actor for Node {
             self.poll_disk(ports)?;
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
-            self.forward_submissions(status, ports);
+            if !self.poll_resumption(ports.now().monotonic_us) {
+                self.forward_submissions(status, ports);
+            }
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
             self.flush_consensus(ports)?;
             // Flushing can commit entries, change the role or grant reads.

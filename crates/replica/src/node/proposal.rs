@@ -4,7 +4,7 @@ use zledger_consensus::Status;
 use zledger_types::Now;
 use zledger_types::encoding::Format;
 
-use super::{Node, NodeMessage};
+use super::{Node, NodeMessage, SubmitError};
 use crate::Ports;
 
 /// The largest block that another round may overlap: about 20 transfers. Behind a larger one, the
@@ -15,6 +15,10 @@ impl Node {
     pub(super) fn forward_submissions(&mut self, status: Status, ports: &impl Ports) {
         let Some(leader) = status.leader else { return };
         for (submission_id, submission) in self.submissions.take_unsent() {
+            if leader != self.context.replica() && submission.is_member_command() {
+                self.submissions.handle_answer(submission_id, Err(SubmitError::StaleLookup));
+                continue;
+            }
             let message = NodeMessage::Forward { term: status.term, submission_id, submission };
             self.send_message(leader, message, ports);
         }

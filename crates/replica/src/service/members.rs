@@ -51,10 +51,12 @@ impl<P: Ports> Service<P> {
         self.context.keys.erase_retired_keys(self.get_membership().get_current())
     }
 
-    /// Fails if this replica could not acknowledge `requests`, or if they are an operator's command
-    /// that would leave the region without a majority.
-    pub(super) async fn check_membership(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        self.get_signer(LATEST_HEIGHT)?;
+    /// Fails if `requests` are an operator's command that would leave the region without a majority.
+    /// The result holds only for this leadership, so the node never forwards such a command.
+    pub(super) async fn check_member_command(
+        &self,
+        requests: &[Request],
+    ) -> Result<(), ServiceError> {
         match find_action(requests) {
             Some(AdminAction::ChangeMembers(change)) => self.check_member_change(change).await,
             Some(&AdminAction::TransferLeadership(successor)) => {
@@ -77,8 +79,7 @@ impl<P: Ports> Service<P> {
     /// Fails unless this replica leads a majority, and the region would keep one after `change`.
     /// A change that does not apply passes, so that its id gets a recorded outcome.
     async fn check_member_change(&self, change: &MemberChange) -> Result<(), ServiceError> {
-        let current = self.list_current_members().await?;
-        let membership = self.read_membership().await?;
+        let (membership, current) = self.read_current_members().await?;
         let Ok(successor) = membership.derive_successor(change, LATEST_HEIGHT) else {
             return Ok(());
         };
@@ -92,8 +93,7 @@ impl<P: Ports> Service<P> {
 
     /// Fails unless this replica leads, and `successor`, or else any other voter, can take over.
     async fn check_leadership_transfer(&self, successor: Option<u8>) -> Result<(), ServiceError> {
-        let current = self.list_current_members().await?;
-        let membership = self.read_membership().await?;
+        let (membership, current) = self.read_current_members().await?;
         let mut voters = membership.get_current().list_voters().filter(|&it| current.contains(it));
         let is_successor =
             |voter| successor.map_or(voter != self.context.replica(), |it| it == voter);
@@ -134,12 +134,20 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    async fn list_current_members(&self) -> Result<MemberMask, ServiceError> {
+    /// Returns the members, and those that keep up. The second is read last, because the first
+    /// can wait for as long as the leader is cut off.
+    async fn read_current_members(&self) -> Result<(Arc<Membership>, MemberMask), ServiceError> {
+        let membership = self.read_membership().await?;
         let (sender, receiver) = oneshot::channel();
         self.ports.send(NodeInput::Membership(MembershipInput::ListCurrent(sender)));
-        receiver.await.map_err(|_| {
-            ServiceError::Unavailable("only the region's leader takes this command".to_owned())
-        })
+        let current = receiver.await.map_err(|_| {
+            let cause = self.get_wait_reason().map(|it| format!("; the replica waits for {it}"));
+            ServiceError::Unavailable(format!(
+                "only the region's leader takes this command{}",
+                cause.unwrap_or_default()
+            ))
+        })?;
+        Ok((membership, current))
     }
 }
 

@@ -1,15 +1,16 @@
 //! A write: look up its keys, have the leader order the new ones, and answer from the history.
 //!
 //! No write is recorded after the revocation of its credential. The lookup finds any revocation up
-//! to its `covered_height`, and the leader refuses the submission if there is one above that.
+//! to its `covered_height`, and the leader refuses the submission if there is one above that. The
+//! same holds for alarms and member changes, so every check is repeated with each lookup.
 
 use std::io;
 use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, BankId, CredentialId, Position, ReceiptMode, RegionId, Request, RequestResult,
-    ServiceError, Signer,
+    Acknowledgement, BankId, CredentialId, LATEST_HEIGHT, Position, ReceiptMode, RegionId, Request,
+    RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
@@ -30,7 +31,7 @@ impl<P: Ports> Service<P> {
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.check_versions(&requests).await?;
-            self.check_membership(&requests).await?;
+            self.get_signer(LATEST_HEIGHT)?;
             let positions = self
                 .record_requests(
                     credential,
@@ -79,6 +80,8 @@ impl<P: Ports> Service<P> {
             let Some((known, submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
+            self.check_member_command(&submission.requests).await?;
+            self.check_own_history(&submission.requests)?;
             self.check_disk_limit(&submission.requests)?;
             self.check_channels(bank, &submission.requests)?;
             let result = if submission.requests.is_empty() {
@@ -112,6 +115,19 @@ impl<P: Ports> Service<P> {
                     self.read_state(deadline_us, |_| ()).await?;
                 }
             }
+        }
+    }
+
+    /// Refuses all but an operator's commands once the region is known to have lost or forked its
+    /// history, because money that it has forgotten to debit could be spent again.
+    fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let is_command = |request| matches!(request, &Request::Administer(_));
+        match self.context.get_history_alarm_kind() {
+            Some(kind) if !requests.iter().all(is_command) => Err(ServiceError::Stopped(format!(
+                "the region accepts no write, because it has a {} alarm about its own history",
+                kind.as_str()
+            ))),
+            _ => Ok(()),
         }
     }
 

@@ -8,7 +8,10 @@ use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 #[test]
 fn rewritten_record_quarantines_the_replica_until_its_directory_is_replaced() {
-    for expected_kind in [QuarantineKind::RewrittenBlock, QuarantineKind::Divergence] {
+    for (expected_kind, expected_advice) in [
+        (QuarantineKind::RewrittenBlock, "--format replacement"),
+        (QuarantineKind::Divergence, "Keep its data directory"),
+    ] {
         let mut region = Region::create(3, 300);
         region.kill(0);
         rewrite_first_transfer(&region.machines[0].disk);
@@ -26,7 +29,7 @@ fn rewritten_record_quarantines_the_replica_until_its_directory_is_replaced() {
         for seed in 0..2 {
             region.run_for(3000);
             assert_eq!(region.get_status(0).storage.quarantine.unwrap().kind, expected_kind);
-            assert_waiting(&mut region, 0, "--format replacement");
+            assert_waiting(&mut region, 0, expected_advice);
             region.cut_power(0, seed);
             region.start(0);
         }

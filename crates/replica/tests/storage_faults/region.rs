@@ -60,6 +60,8 @@ pub struct Machine {
     /// The log is synced only at multiples of this.
     pub sync_interval_ms: u64,
     pub is_executor_stalled: bool,
+    /// Whether its messages to and from the other replicas are dropped.
+    pub is_isolated: bool,
 }
 
 pub struct Region {
@@ -114,6 +116,7 @@ impl Region {
             recovery: None,
             sync_interval_ms: 1,
             is_executor_stalled: false,
+            is_isolated: false,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -342,11 +345,11 @@ impl Region {
     }
 
     fn run_replica(&mut self, index: usize) -> io::Result<()> {
-        let running = Vec::from_iter(
-            self.machines
-                .iter()
-                .map(|machine| machine.replica.is_some().then(|| machine.ports.clone())),
-        );
+        let is_isolated = self.machines[index].is_isolated;
+        let reachable = Vec::from_iter(self.machines.iter().map(|machine| {
+            let is_reachable = machine.replica.is_some() && !machine.is_isolated && !is_isolated;
+            is_reachable.then(|| machine.ports.clone())
+        }));
         let Machine {
             replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
         } = &mut self.machines[index]
@@ -364,7 +367,7 @@ impl Region {
                 Effect::Call(input) => replica.calls.handle(input, ports)?,
                 Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {
-                    if let Some(peer) = &running[usize::from(to)] {
+                    if let Some(peer) = &reachable[usize::from(to)] {
                         peer.send(message.into_input(index as u8));
                     }
                 }

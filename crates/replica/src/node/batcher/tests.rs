@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use zledger_types::{AdminAction, AdminRequest, CredentialId, TransferId};
+use zledger_types::{
+    AdminAction, AdminRequest, Alarm, AlarmKind, CredentialId, MemberChange, TransferId,
+};
 
 use super::*;
 
@@ -54,4 +56,28 @@ fn revocation_refuses_the_large_submission_that_it_overtakes() {
         build_round([create_requests(0..LARGE_COUNT), vec![revocation.clone()]]);
     assert_eq!(answers[0], Err(SubmitError::StaleLookup));
     assert!(blocks.iter().flat_map(|block| &block.requests).eq([&revocation]));
+}
+
+#[test]
+fn member_command_refuses_another_that_was_checked_before_it() {
+    let create_removal =
+        |id| vec![create_request(id, AdminAction::ChangeMembers(MemberChange::Remove(id)))];
+    let (_, answers) = build_round([create_removal(1), create_removal(2)]);
+    assert!(answers[0].is_ok());
+    assert_eq!(answers[1], Err(SubmitError::StaleLookup));
+}
+
+#[test]
+fn alarm_refuses_the_submissions_that_were_checked_before_it() {
+    let mut batcher = Batcher::new(RegionId(0), LAST_HEIGHT, NOW);
+    let (region, kind) = (RegionId(0), AlarmKind::Rollback);
+    let alarm = Alarm { region, kind, evidence: Vec::new(), proof: None };
+    batcher.push_command(Command::Control(Control::RaiseAlarm(alarm.into())));
+    // In the alarm's round, in the next one, and after the alarm's execution.
+    for (covered_height, height) in [(9, 10), (9, 11), (10, 12)] {
+        let submission = Submission { covered_height, requests: create_requests(0..1) };
+        batcher.push_submission((0, height), submission, NOW).unwrap();
+        let (blocks, _) = batcher.build_round(height, NOW);
+        assert_eq!(blocks[0].requests.len(), usize::from(covered_height > LAST_HEIGHT));
+    }
 }
