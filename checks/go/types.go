@@ -129,6 +129,7 @@ type adminAction struct {
 	TransferLeadership *struct{ Replica *uint8 }
 
 	ActivateProtocolVersion *activation `version:"2"`
+	ResetTime               *struct{}   `version:"2"`
 }
 
 type activation struct{ Version uint8 }

@@ -316,7 +316,8 @@ class _Reader:
     def read_header(self) -> Header:
         start = self.offset
         region, height, previous = self.read_region(), self.read_integer(), self.read_hash()
-        time_ms, _is_sealed, events = self.read_integer(), self.read_bool(), self.read_tree_head()
+        time_ms = self.read_integer() % 2**48  # The higher bits count the time resets.
+        _is_sealed, events = self.read_bool(), self.read_tree_head()
         return Header(region, height, previous, time_ms, events, self.hash_since(start, HEADER_TAG))
 
     def read_transfer(self) -> Request:

@@ -95,6 +95,9 @@ pub enum AdminAction {
         #[schema(maximum = 255)]
         replica: Option<u8>,
     },
+    /// Brings the region's ledger time, and the checkpoints' time, back to what the clocks show.
+    /// It ends the region's drain limits.
+    ResetTime {},
     /// Raises the region's protocol version for good. It is refused unless every replica of every
     /// region that no alarm has stopped is reachable and supports the version.
     ActivateProtocolVersion {

@@ -7,6 +7,7 @@ use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof, TransferProof, TreeHead,
+    get_unix_ms,
 };
 
 use crate::AuditError;
@@ -117,7 +118,7 @@ fn describe_proof(
     Ok(ProvenTransfer {
         ledger: checkpoint.ledger,
         checkpoint: checkpoint.number,
-        checkpoint_time: convert_time(checkpoint.time_ms),
+        checkpoint_time: convert_time(get_unix_ms(checkpoint.time_ms)),
         root,
         transfer: names.convert_transfer(lifecycle.transfer)?,
         status: match lifecycle.get_last_kind() {

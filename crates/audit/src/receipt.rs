@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use zledger_api::{self as api, OutcomeStatus};
 use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
-use zledger_types::{Event, Genesis, Hash, Outcome, Reason, Receipt, ReceiptError, Request};
+use zledger_types::{
+    Event, Genesis, Hash, Outcome, Reason, Receipt, ReceiptError, Request, get_unix_ms,
+};
 
 use crate::AuditError;
 use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
@@ -237,7 +239,7 @@ impl Verifier<'_, '_> {
             reason: reason.map(convert_reason),
             unverified_status: None,
             position: position.clone(),
-            time: convert_time(receipt.header.time_ms),
+            time: convert_time(get_unix_ms(receipt.header.time_ms)),
             replica: receipt.signature.replica,
         })
     }

@@ -176,8 +176,10 @@ pub(crate) fn build_json_reply(body: Vec<u8>) -> Response {
     response
 }
 
-/// Saturates at the end of the year 9999, the last that RFC 3339 can express.
-pub(crate) fn convert_time(unix_ms: u64) -> Timestamp {
+/// Drops the epoch of a ledger time, and saturates at the end of the year 9999, the last that
+/// RFC 3339 can express.
+pub(crate) fn convert_time(time_ms: u64) -> Timestamp {
+    let unix_ms = zledger_types::get_unix_ms(time_ms);
     let time = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     time.unwrap_or(Timestamp::MAX)
 }

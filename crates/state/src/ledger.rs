@@ -94,6 +94,11 @@ impl Ledger {
         self.chain.headers.size()
     }
 
+    /// The [`BlockHeader::time_ms`] of the last executed block.
+    pub fn time_ms(&self) -> u64 {
+        self.chain.time_ms
+    }
+
     /// The number of accounts, closed ones included.
     pub fn account_count(&self) -> usize {
         self.books.accounts.row_count()

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CredentialId, Credentials, Directory, DirectoryChange, Genesis, IssuedCredential, LinkSettings,
-    ProtocolVersion, Reason, RegionId, TransferId,
+    CredentialId, Credentials, Directory, DirectoryChange, Genesis, IssuedCredential, LedgerTime,
+    LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -60,6 +60,9 @@ pub enum AdminAction {
     TransferLeadership(Option<u8>),
     /// Raises [`Administration::protocol_version`], from the next event on.
     ActivateProtocolVersion(ProtocolVersion),
+    /// Raises [`Administration::time_epoch`], so that a later block may have an earlier Unix time.
+    /// It ends every drain limit, whose expiry may be in the future too.
+    ResetTime,
 }
 
 impl AdminAction {
@@ -74,6 +77,7 @@ impl AdminAction {
             | Self::ChangeDirectory(_)
             | Self::ChangeMembers(_)
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
+            Self::ResetTime => ProtocolVersion::V2,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -97,6 +101,7 @@ impl AdminAction {
             Self::RevokeCredential(_) => "revoke_credential",
             Self::ChangeDirectory(_) => "change_directory",
             Self::ActivateProtocolVersion(_) => "activate_protocol_version",
+            Self::ResetTime => "reset_time",
         }
     }
 }
@@ -137,6 +142,8 @@ pub struct Administration {
     pub directory: Option<Arc<Directory>>,
     /// The version whose rules execution follows.
     pub protocol_version: ProtocolVersion,
+    /// The highest [`LedgerTime::epoch`] that a later block may have.
+    pub time_epoch: u16,
 }
 
 /// The block in which a command is executed.
@@ -148,7 +155,7 @@ pub struct AdminContext<'a> {
     pub region: RegionId,
     /// See [`BlockHeader::height`](crate::BlockHeader::height).
     pub height: u64,
-    /// See [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
+    /// The Unix time in [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
     pub time_ms: u64,
 }
 
@@ -193,6 +200,11 @@ impl Administration {
                     .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
             }
             AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
+            AdminAction::ResetTime => {
+                require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
+                next.time_epoch += 1;
+                next.drain_limits.clear();
+            }
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
                 next.drain_limits.retain(|peer, _| !sources.contains(peer));

@@ -13,7 +13,8 @@ use crate::{
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
-    /// The leader's Unix time. Execution raises it to the previous block's time if it is lower.
+    /// A packed [`LedgerTime`](crate::LedgerTime) that a majority's clocks support, or 0. Execution
+    /// raises it to the previous block's time if it is lower.
     pub time_ms: u64,
     /// Whether every replica signs its head after this block.
     pub is_sealed: bool,
@@ -132,7 +133,7 @@ pub struct BlockHeader {
     pub height: u64,
     /// The hash of the previous header, or the ledger id at height 1.
     pub previous: Hash,
-    /// Unix time, which never decreases along the chain.
+    /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
     pub time_ms: u64,
     /// See [`Block::is_sealed`].
     pub is_sealed: bool,

@@ -19,7 +19,7 @@ impl Now {
 /// The `time_ms` of a block, a head or a checkpoint, unpacked.
 ///
 /// The packed value never decreases along a chain. Its Unix time does so only where an operator's
-/// [`ResetTime`](crate::AdminAction) starts a new epoch.
+/// [`ResetTime`](crate::AdminAction::ResetTime) starts a new epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LedgerTime {
     /// The number of resets so far: the bits from 48 on.
@@ -80,6 +80,8 @@ pub struct ClockStatus {
     pub skew_ms: Option<i64>,
     /// That median minus the time of the other regions, if any is sampled.
     pub region_skew_ms: Option<i64>,
+    /// The number of other regions whose time is sampled.
+    pub sampled_region_count: u8,
     /// How far the last executed seal's time is ahead of `unix_ms`.
     pub ledger_lead_ms: u64,
     /// How far the latest checkpoint's time is ahead of `unix_ms`.

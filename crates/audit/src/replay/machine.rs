@@ -5,7 +5,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminContext, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash,
-    Head, Membership, Outcome, Reason, RegionId, Request, Transfer,
+    Head, LedgerTime, Membership, Outcome, Reason, RegionId, Request, Transfer, get_unix_ms,
 };
 
 use super::accounts::Accounts;
@@ -100,6 +100,10 @@ impl Machine {
         require_rule(header.time_ms >= self.time_ms, || {
             format!("block {height} has an earlier time than the block before it")
         })?;
+        let epoch = LedgerTime::unpack(header.time_ms).epoch;
+        require_rule(epoch <= self.administration.time_epoch, || {
+            format!("block {height} is in time epoch {epoch}, which no recorded reset started")
+        })?;
         (self.last_hash, self.time_ms) = (header.compute_hash(), header.time_ms);
         self.headers.push(self.last_hash);
         Ok(())
@@ -150,7 +154,8 @@ impl Machine {
                     refusal,
                     &mut spill.channels[peer],
                 )?;
-                let expected = self.accounts.credit_transfer(transfer, self.time_ms).err();
+                let expected =
+                    self.accounts.credit_transfer(transfer, get_unix_ms(self.time_ms)).err();
                 require_rule(refusal == expected, || {
                     format!("the refusal is {refusal:?}; expected {expected:?}")
                 })
@@ -182,7 +187,7 @@ impl Machine {
         let accounts = &mut self.accounts;
         let result = match request {
             Request::Transfer(transfer) if transfer.credit_account.region() == self.region => {
-                accounts.settle_transfer(transfer, self.time_ms)
+                accounts.settle_transfer(transfer, get_unix_ms(self.time_ms))
             }
             Request::Transfer(transfer) => return self.hold_transfer(transfer, spill),
             Request::OpenAccount(id, currency) if id.region() == self.region => {
@@ -194,7 +199,8 @@ impl Machine {
             Request::IssueBulk(it) => accounts.issue_money(it.currency, &it.items),
             Request::Redeem(change) => accounts.redeem_money(change),
             Request::Administer(request) => {
-                let (region, height, time_ms) = (self.region, self.headers.size(), self.time_ms);
+                let (region, height, time_ms) =
+                    (self.region, self.headers.size(), get_unix_ms(self.time_ms));
                 let context = AdminContext { genesis, region, height, time_ms };
                 self.administration.apply(context, request).and_then(|next| {
                     self.membership.execute_action(&request.action, height)?;
@@ -215,7 +221,11 @@ impl Machine {
             return Ok(Outcome::Rejected(reason));
         }
         Ok(Outcome::Held {
-            sequence: channel.add_hold(transfer, self.time_ms, &mut spill.channels[peer])?,
+            sequence: channel.add_hold(
+                transfer,
+                get_unix_ms(self.time_ms),
+                &mut spill.channels[peer],
+            )?,
         })
     }
 

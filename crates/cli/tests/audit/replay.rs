@@ -185,6 +185,16 @@ fn rolled_back_region_is_detected() {
 }
 
 #[test]
+fn time_that_goes_back_without_a_recorded_reset_is_detected() {
+    let run = replay_edited(|region, round, block| {
+        if (region, round) == (FRA, 8) {
+            block.time_ms = zledger_types::LedgerTime { epoch: 1, unix_ms: 1000 }.pack();
+        }
+    });
+    run.expect_findings(&["fra"], "rule_violation", "which no recorded reset started");
+}
+
+#[test]
 fn overdraft_with_valid_hashes_is_detected() {
     let mut chains = execute_rounds(8);
     let (block_index, index) = chains[0].find_transfer(create_id(5, 2));

@@ -48,6 +48,7 @@ impl Validator {
             api::AdminAction::TransferLeadership { replica } => {
                 AdminAction::TransferLeadership(replica)
             }
+            api::AdminAction::ResetTime {} => AdminAction::ResetTime,
             api::AdminAction::ActivateProtocolVersion { version } => {
                 AdminAction::ActivateProtocolVersion(validate_new_version(version)?)
             }

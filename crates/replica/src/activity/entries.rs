@@ -5,7 +5,7 @@ use std::ops::Range;
 use zledger_state::CommandResult;
 use zledger_types::{
     AccountAction, AccountEntry, AccountId, Amount, Command, Currency, Direction, EntryKind, Event,
-    Outcome, Position, Reason, RegionId, Request, Transfer, TransferId,
+    Outcome, Position, Reason, RegionId, Request, Transfer, TransferId, get_unix_ms,
 };
 
 use super::ChannelCounts;
@@ -93,12 +93,14 @@ impl<'a> BorrowedEntry<'a> {
             }
             Subject::Supply(id, ..) | Subject::Status(id) => (id, None, None),
         };
+        let time_ms = block.record.header.time_ms;
         AccountEntry {
             kind: self.kind,
             account: self.account,
             position: Position { height: block.height(), index: self.event_index },
-            time_ms: block.record.header.time_ms,
-            original_time_ms: self.original_time_ms,
+            time_ms,
+            // The source region's time may be in the future.
+            original_time_ms: self.original_time_ms.map(|it| it.min(get_unix_ms(time_ms))),
             id,
             counterparty,
             money: self.get_money(),

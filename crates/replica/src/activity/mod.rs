@@ -18,6 +18,7 @@
 //!   the indexer repeats the rest.
 
 mod entries;
+mod epochs;
 mod feed;
 mod holds;
 mod indexer;

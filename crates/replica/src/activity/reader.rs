@@ -81,6 +81,22 @@ impl<'a> ActivityReader<'a> {
         self.read_segment(index)
     }
 
+    /// Returns the segment of the first block at the packed `time_ms` or later, and the height of
+    /// the block before that one.
+    pub(super) fn find_height_before(&self, time_ms: u64) -> io::Result<(Segment, u64)> {
+        let segment = self.find_segment(0, |end| end.time_ms >= time_ms)?;
+        let mut height = segment.start.height;
+        for block in self.read_blocks(self.get_heights(&segment)) {
+            height += u64::from(block?.record.header.time_ms < time_ms);
+        }
+        Ok((segment, height))
+    }
+
+    /// Returns an upper bound of the blocks' time epochs.
+    pub(super) fn get_time_epoch(&self) -> u16 {
+        self.history.get_view().administration.time_epoch
+    }
+
     pub(super) fn read_segment(&self, index: u64) -> io::Result<Segment> {
         let is_complete = index < self.version.get_segment_count();
         let end = is_complete.then(|| self.read_boundary_before(index + 1)).transpose()?;

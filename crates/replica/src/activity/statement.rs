@@ -1,6 +1,6 @@
 //! Statements.
 //!
-//! Block times never decrease, so a period is a range of heights. It is fixed when the statement is
+//! [Booking times](super::epochs) never decrease, so a period is a range of heights. It is fixed when the statement is
 //! opened, and later blocks change none of its pages. The two balances come from the tree and the
 //! entries from the blocks, so their agreement at the end checks the index.
 
@@ -25,7 +25,9 @@ impl ActivityReader<'_> {
         query: StatementQuery,
         currency: Currency,
     ) -> io::Result<StatementCursor> {
-        let read_balance = |time_ms| self.read_balance_before(query.account, time_ms);
+        let epochs = self.list_epoch_starts(self.height)?;
+        let read_balance =
+            |unix_ms| self.read_balance_before(query.account, epochs.find_packed_time(unix_ms));
         let (previous_height, opening_balance) = query.from_ms.map_or(Ok((0, 0)), read_balance)?;
         let (last_height, closing_balance) = read_balance(query.to_ms.unwrap_or(u64::MAX))?;
         Ok(StatementCursor {
@@ -73,16 +75,18 @@ impl ActivityReader<'_> {
                 builder.page.cursor.section = StatementSection::End;
             }
         }
-        Ok(Some(builder.page))
+        let mut page = builder.page;
+        let epochs = self.list_epoch_starts(page.cursor.last_height)?;
+        for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
+            entry.time_ms = epochs.get_booking_time_ms(entry.time_ms);
+            entry.original_time_ms = entry.original_time_ms.map(|it| it.min(entry.time_ms));
+        }
+        Ok(Some(page))
     }
 
-    /// Returns the height of the last block before `time_ms`, and the balance after that block.
+    /// Returns the height of the last block before the packed `time_ms`, and the balance after it.
     fn read_balance_before(&self, account: AccountId, time_ms: u64) -> io::Result<(u64, u64)> {
-        let segment = self.find_segment(0, |end| end.time_ms >= time_ms)?;
-        let mut height = segment.start.height;
-        for block in self.read_blocks(self.get_heights(&segment)) {
-            height += u64::from(block?.record.header.time_ms < time_ms);
-        }
+        let (segment, height) = self.find_height_before(time_ms)?;
         let leaf = segment.index / FANOUT;
         let mut balance = self.version.tree.sum_changes(account, leaf)?;
         for heights in self.list_account_segments(account, leaf * FANOUT, 1..=height) {

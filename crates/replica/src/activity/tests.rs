@@ -25,6 +25,8 @@ struct Model {
     block: Block,
     results: BlockResults,
     event_count: u32,
+    /// The Unix time of the first block of each epoch after the first.
+    epoch_starts_ms: Vec<u64>,
 }
 
 fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
@@ -64,6 +66,7 @@ impl Model {
             block: Block::default(),
             results: BlockResults::default(),
             event_count: 0,
+            epoch_starts_ms: Vec::new(),
         }
     }
 
@@ -152,9 +155,10 @@ impl Model {
     fn add_hold_delivery(&mut self) {
         let transfers =
             vec![self.draw_transfer(RegionId(1), HOME), self.draw_transfer(RegionId(1), HOME)];
-        let time_ms = self.rng.random_range(0..=self.block.time_ms);
+        let time_ms = self.rng.random_range(0..=get_unix_ms(self.block.time_ms) * 5 / 4);
         self.event_count += 1;
-        self.expect_entry(EntryKind::Credit, &transfers[1]).original_time_ms = Some(time_ms);
+        self.expect_entry(EntryKind::Credit, &transfers[1]).original_time_ms =
+            Some(time_ms.min(get_unix_ms(self.block.time_ms)));
         self.event_count += 1;
         self.add_command(
             Command::DeliverHolds(
@@ -213,8 +217,32 @@ impl Model {
             BlockHeader { region: HOME, height, previous, time_ms, is_sealed: false, events };
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
-        self.history.append(block, previous, &[], None, 0).unwrap();
+        let mut view = self.history.get_view();
+        let epoch = LedgerTime::unpack(time_ms).epoch;
+        if epoch > view.administration.time_epoch {
+            Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
+            self.epoch_starts_ms.resize(epoch.into(), get_unix_ms(time_ms));
+        }
+        self.history.append(block, previous, &[], Some(view), 0).unwrap();
         self.event_count = 0;
+    }
+
+    /// Appends a block at a random time, after one or two resets.
+    fn reset_time(&mut self) {
+        let time = LedgerTime::unpack(self.block.time_ms);
+        let epoch = time.epoch + self.rng.random_range(1..=2);
+        let unix_ms = self.rng.random_range(time.unix_ms / 2..=time.unix_ms + 10);
+        self.block.time_ms = LedgerTime { epoch, unix_ms }.pack();
+        self.append_block();
+    }
+
+    fn book_entry(&self, entry: &AccountEntry) -> AccountEntry {
+        let time = LedgerTime::unpack(entry.time_ms);
+        let later_starts_ms = self.epoch_starts_ms[time.epoch.into()..].iter();
+        let time_ms =
+            later_starts_ms.fold(time.unix_ms, |time_ms, start_ms| time_ms.min(*start_ms));
+        let original_time_ms = entry.original_time_ms.map(|it| it.min(time_ms));
+        AccountEntry { time_ms, original_time_ms, ..entry.clone() }
     }
 
     fn create_reader(&self) -> ActivityReader<'_> {
@@ -239,7 +267,8 @@ impl Model {
     }
 
     fn check_statement(&mut self) {
-        let mut times = [(); 2].map(|()| self.rng.random_range(0..=self.block.time_ms * 5 / 4));
+        let now_ms = get_unix_ms(self.block.time_ms);
+        let mut times = [(); 2].map(|()| self.rng.random_range(0..=now_ms * 5 / 4));
         times.sort_unstable();
         let [from_ms, to_ms] = times.map(|time| self.rng.random_bool(0.8).then_some(time));
         let query =
@@ -260,7 +289,7 @@ impl Model {
         }
         let actual = (cursor.opening_balance, cursor.closing_balance, entries, open_holds);
         assert_eq!(actual, self.compute_statement(query), "{query:?}");
-        let has_reached = |to_ms| self.history.get_height() > 0 && to_ms <= self.block.time_ms;
+        let has_reached = |to_ms| self.history.get_height() > 0 && to_ms <= now_ms;
         assert_eq!(cursor.is_closed, to_ms.is_some_and(has_reached));
     }
 
@@ -273,6 +302,7 @@ impl Model {
         let (mut opening_balance, mut balance) = (0, 0_u64);
         let (mut entries, mut open_holds) = (Vec::new(), Vec::<AccountEntry>::new());
         let own_entries = self.entries.iter().filter(|entry| entry.account == query.account);
+        let own_entries = own_entries.map(|entry| self.book_entry(entry));
         for entry in own_entries.filter(|entry| entry.time_ms < query.to_ms.unwrap_or(u64::MAX)) {
             match entry.kind {
                 EntryKind::Hold => open_holds.push(entry.clone()),
@@ -323,6 +353,17 @@ fn reads_match_the_model_at_any_lag_and_after_restarts() {
         model.check_reads();
     }
     assert_eq!(model.history.files.activity.get_node_counts().len(), 3);
+}
+
+#[test]
+fn statements_book_each_entry_no_later_than_the_next_time_reset() {
+    let mut model = Model::new();
+    for block_count in [400, 0, 3, 600, 50, 800] {
+        (0..block_count).for_each(|_| model.append_block());
+        model.check_reads();
+        model.reset_time();
+        (0..5).for_each(|_| model.check_reads());
+    }
 }
 
 #[test]

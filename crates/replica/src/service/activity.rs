@@ -3,7 +3,7 @@
 use std::io;
 
 use zledger_types::{
-    BankId, FeedPage, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
 };
 
 use super::Service;
@@ -45,8 +45,10 @@ impl<P: Ports> Service<P> {
             let id = self.context.genesis.format_account_id(query.account);
             ServiceError::NotFound(format!("the account {id} does not exist"))
         })?;
+        let epoch = self.get_administration().time_epoch;
+        let end = query.to_ms.map(|unix_ms| LedgerTime { epoch, unix_ms }.pack());
         self.read_activity(
-            |boundary| query.to_ms.is_some_and(|to_ms| boundary.time_ms >= to_ms),
+            |boundary| end.is_some_and(|end| boundary.time_ms >= end),
             |reader| reader.open_statement(query, account.currency),
         )
     }

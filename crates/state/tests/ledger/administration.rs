@@ -39,6 +39,22 @@ fn revoked_operator_changes_no_member() {
 }
 
 #[test]
+fn time_reset_ends_drain_limits_and_lets_the_unix_time_go_back() {
+    let mut region = TestRegion::new(A, &[]);
+    region.time_ms = 9_000_000;
+    let pause = AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 500 };
+    region.submit(create_command(FIRST, pause.clone()));
+    assert_eq!(region.submit(create_command(FIRST, AdminAction::ResetTime)), Settled);
+    assert_eq!(region.ledger.administration().get_drain_limit(B, 2000), None);
+
+    let epoch = region.ledger.administration().time_epoch;
+    region.time_ms = zledger_types::LedgerTime { epoch, unix_ms: 2000 }.pack();
+    region.submit(create_command(FIRST, pause));
+    let limit = region.ledger.administration().get_drain_limit(B, 2000).unwrap();
+    assert_eq!(limit.expires_at_ms, 2500);
+}
+
+#[test]
 fn drain_limit_names_a_peer_and_expires() {
     let mut region = TestRegion::new(A, &[]);
     let mut pause = |source, duration_ms| {

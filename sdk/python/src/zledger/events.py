@@ -139,3 +139,8 @@ class EventDecoder:
 def read_time(reader: Reader) -> datetime:
     """Read Unix milliseconds."""
     return EPOCH + timedelta(milliseconds=reader.read_integer())
+
+
+def read_block_time(reader: Reader) -> datetime:
+    """Read a block's time, whose bits from 48 on count the region's time resets."""
+    return EPOCH + timedelta(milliseconds=reader.read_integer() % 2**48)

@@ -13,7 +13,7 @@ from typing import BinaryIO
 
 from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
-from .events import Event, EventDecoder, read_time
+from .events import Event, EventDecoder, read_block_time
 from .models import Outcome, Position, Status, Transfer
 from .trust_root import Signature, TrustRoot
 
@@ -60,7 +60,7 @@ def verify_receipt(encoded: str, trust_root: TrustRoot) -> Receipt:
 
 def _read_header(reader: Reader, trust_root: TrustRoot) -> _Header:
     region, height = reader.read_variant(trust_root.region_names), reader.read_integer()
-    _previous, time, _is_sealed = reader.read_hash(), read_time(reader), reader.read_boolean()
+    _previous, time, _is_sealed = reader.read_hash(), read_block_time(reader), reader.read_boolean()
     return _Header(region, height, time, reader.read_integer(), reader.read_hash())
 
 
