@@ -35,4 +35,5 @@ mod storage_faults;
 mod support;
 mod sync;
 mod tampering;
+mod upgrade;
 mod walk_through;
