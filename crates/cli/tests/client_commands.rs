@@ -4,18 +4,25 @@
 #[path = "../../http/tests/api/support/mod.rs"]
 mod support;
 
-use std::process::{Command, Output};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 use support::Cluster;
-use zledger_types::{Head, Reason, RegionId, Request, ServiceError, Status, Totals, TreeHead};
+use zledger_types::{
+    BankId, Head, Reason, RegionId, Request, ServiceError, Status, Totals, TreeHead,
+};
 
 const ID: &str = "0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a";
 
-fn run_command(cluster: &Cluster, arguments: &str) -> Output {
+fn build_command(cluster: &Cluster, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_zledger"));
     command.env_clear().current_dir(&cluster.directory).args(arguments.split(' '));
-    command.output().unwrap()
+    command
+}
+
+fn run_command(cluster: &Cluster, arguments: &str) -> Output {
+    build_command(cluster, arguments).output().unwrap()
 }
 
 fn get_stdout(cluster: &Cluster, arguments: &str) -> String {
@@ -55,6 +62,31 @@ fn account_commands_select_their_credential() {
     assert_failure(&cluster, "account show fra:9:7", r#"no credential "bank-9""#);
     assert_failure(&cluster, "account show 7", "REGION:BANK:NUMBER");
     assert_failure(&cluster, "account show sg:1:1 --cluster missing.json", "missing.json");
+}
+
+#[test]
+fn generated_id_is_shown_before_the_reply_and_repeats_the_write() {
+    for (arguments, sender) in [
+        ("transfer send sg:1:1 sg:2:1 1 EUR", BankId(1)),
+        ("account freeze sg:1:1", BankId(1)),
+        ("account issue sg:1:1 1 EUR", BankId::TREASURY),
+        ("account redeem sg:1:1 1 EUR", BankId::TREASURY),
+        ("admin drain pause --region sg", BankId::TREASURY),
+    ] {
+        let cluster = Cluster::start();
+        cluster.lock_state("sg").blocked_bank.send_replace(Some(sender));
+        let mut child = build_command(&cluster, arguments)
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let line = BufReader::new(child.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        let option = line.strip_prefix("Sending with ").unwrap_or_else(|| panic!("{line}"));
+        cluster.lock_state("sg").blocked_bank.send_replace(None);
+        assert!(child.wait().unwrap().success(), "{arguments}");
+        get_stdout(&cluster, &format!("{arguments} {option}"));
+        assert_eq!(cluster.lock_state("sg").log.len(), 1, "{arguments}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::{
     Options,
     checkpoint_file::CheckpointFile,
     import,
-    output::{format_fields, print_document, print_outcome},
+    output::{format_fields, print_document, print_outcome, resolve_request_id},
     run_to_completion, statement,
 };
 
@@ -119,7 +119,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
 impl SupplyArguments {
     fn into_request(self) -> SupplyRequest {
         let Self { account, amount, currency, id } = self;
-        SupplyRequest { id: id.unwrap_or_else(Uuid::new_v4), account, amount, currency }
+        SupplyRequest { id: resolve_request_id(id), account, amount, currency }
     }
 }
 
@@ -129,7 +129,7 @@ async fn change_status(
     action: AccountAction,
 ) -> Result<()> {
     let client = options.open_owner_session(&account)?.client;
-    let id = id.unwrap_or_else(Uuid::new_v4);
+    let id = resolve_request_id(id);
     print_outcome(options.json, &client.send_status_change(&account, action, id).await?)
 }
 

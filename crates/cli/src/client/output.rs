@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use zledger_client::api::{Outcome, OutcomeStatus, Position, Reason};
+use zledger_client::api::{Outcome, OutcomeStatus, Position, Reason, Uuid};
 
 /// Prints `document` if `json` is set, and `text` otherwise.
 pub fn print_document(json: bool, document: &impl Serialize, text: &str) -> Result<()> {
@@ -22,6 +22,16 @@ pub fn write_output(bytes: &[u8]) -> Result<ControlFlow<()>> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
         result => Ok(ControlFlow::Continue(result?)),
     }
+}
+
+/// Returns the `--id` of a write, or else a random one that is shown before anything is sent, so
+/// that an interrupted command can be repeated.
+pub fn resolve_request_id(id: Option<Uuid>) -> Uuid {
+    id.unwrap_or_else(|| {
+        let id = Uuid::new_v4();
+        eprintln!("Sending with --id {id}");
+        id
+    })
 }
 
 /// Prints `outcome`, and fails if the request was rejected or refunded.

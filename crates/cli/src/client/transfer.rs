@@ -11,7 +11,10 @@ use zledger_client::{Client, Origin};
 
 use super::{
     Options, import,
-    output::{format_fields, format_position, format_status, print_document, print_outcome},
+    output::{
+        format_fields, format_position, format_status, print_document, print_outcome,
+        resolve_request_id,
+    },
     run_to_completion,
 };
 
@@ -116,7 +119,7 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
     let SendArguments { debit_account, credit_account, amount, currency, id, reference, deadline } =
         arguments;
     let client = options.open_owner_session(&debit_account)?.client;
-    let id = id.unwrap_or_else(Uuid::new_v4);
+    let id = resolve_request_id(id);
     let request = TransferRequest {
         id,
         debit_account,

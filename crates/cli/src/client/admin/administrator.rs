@@ -11,14 +11,17 @@ use serde::Serialize;
 use zledger_client::Error;
 use zledger_client::api::{AdminAction, AdminRequest, Outcome, OutcomeStatus, Uuid};
 
-use crate::client::output::{format_position, format_status, format_table, print_document};
+use crate::client::output::{
+    format_position, format_status, format_table, print_document, resolve_request_id,
+};
 use crate::client::{Options, Session};
 
 /// An operator's session with the regions that the command line selects.
 pub struct Administrator {
     pub session: Session,
     pub regions: Vec<String>,
-    pub id: Uuid,
+    /// The `--id` option.
+    pub id: Option<Uuid>,
     pub json: bool,
 }
 
@@ -52,7 +55,7 @@ impl Administrator {
         if regions.is_empty() {
             regions = names;
         }
-        Ok(Self { session, regions, id: id.unwrap_or_else(Uuid::new_v4), json: options.json })
+        Ok(Self { session, regions, id, json: options.json })
     }
 
     /// Runs `call` for every selected region concurrently.
@@ -82,7 +85,7 @@ impl Administrator {
         &self,
         build_action: impl AsyncFn(&str) -> Result<AdminAction, Error>,
     ) -> Result<()> {
-        let id = self.id;
+        let id = resolve_request_id(self.id);
         let send = async |region: &str| {
             let request = AdminRequest { id, action: build_action(region).await? };
             self.session.client.send_admin_command(region, &request).await

@@ -81,6 +81,11 @@ pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
     | ReplaceReplica { name, .. }
     | RotateKey { name, .. }
     | TransferLeadership { name, .. }) = &command;
+    ensure!(
+        administrator.id.is_none(),
+        "--id does not apply to a change of members, whose steps have their own ids; \
+         `admin members {name}` shows how far an interrupted one got"
+    );
     let mut region = Region::connect(&administrator, name).await?;
     match &command {
         Members { .. } => {}
@@ -251,6 +256,7 @@ impl<'a> Region<'a> {
     /// Records `action`, and reads the member set that results from it.
     async fn send_action(&mut self, action: AdminAction) -> Result<()> {
         let request = AdminRequest { id: Uuid::new_v4(), action };
+        eprintln!("Sending step {}", request.id);
         let outcome = self.client.send_admin_command(self.name, &request).await?;
         ensure!(
             outcome.status == OutcomeStatus::Settled,
