@@ -56,7 +56,8 @@ impl Client {
         })
     }
 
-    /// Returns a clone whose calls take at most `timeout`, retries included.
+    /// Returns a clone whose calls take at most `timeout`, retries included. One transmission of
+    /// a batch or a page over a slow link is not counted.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
     }

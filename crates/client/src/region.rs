@@ -1,7 +1,7 @@
 //! The replicas of one region, and the choice among them.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -12,17 +12,19 @@ use crate::{
     connection::{Connection, Dialer},
 };
 
-/// Which of a replica's two connections a request uses. With one connection, the megabytes of a
+/// Which of a replica's connections a request uses. With one connection, the megabytes of a
 /// batch would delay every single request queued behind them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Single,
     Batch,
+    /// Takes the place of `Batch` after a ping has timed out there.
+    SlowBatch,
 }
 
 pub(crate) struct Replica {
     pub url: String,
-    connections: [Connection; 2],
+    connections: [Connection; 3],
 }
 
 impl Replica {
@@ -35,6 +37,9 @@ pub(crate) struct Region {
     pub replicas: Vec<Replica>,
     /// The replica that gets the next request.
     preferred_index: AtomicUsize,
+    liveness_timeout: Option<Duration>,
+    /// Whether batches start on [`Lane::SlowBatch`].
+    is_link_slow: AtomicBool,
 }
 
 impl Region {
@@ -46,11 +51,28 @@ impl Region {
     ) -> Result<Self, Error> {
         let build_replica = |url: &String| {
             let dialer = Dialer::new(url, tls.clone(), liveness_timeout)?;
-            let connections = [dialer.clone(), dialer].map(Connection::new);
+            let connections =
+                [dialer.clone(), dialer.clone(), dialer.adapt_to_slow_link()].map(Connection::new);
             Ok(Replica { url: url.trim_end_matches('/').to_owned(), connections })
         };
         let replicas = urls.iter().map(build_replica).collect::<Result<_, Error>>()?;
-        Ok(Self { replicas, preferred_index: AtomicUsize::new(0) })
+        let (preferred_index, is_link_slow) = Default::default();
+        Ok(Self { replicas, preferred_index, liveness_timeout, is_link_slow })
+    }
+
+    /// Returns the lane for the first attempt of a call that belongs on `lane`.
+    pub fn select_lane(&self, lane: Lane) -> Lane {
+        if lane == Lane::Batch && self.is_link_slow.load(Relaxed) { Lane::SlowBatch } else { lane }
+    }
+
+    /// Returns whether a ping can have timed out during an attempt that took `duration`.
+    pub fn exceeds_liveness_timeout(&self, duration: Duration) -> bool {
+        self.liveness_timeout.is_some_and(|timeout| duration >= timeout)
+    }
+
+    /// Keeps batches on [`Lane::SlowBatch`] for as long as they take too long for pings.
+    pub fn report_slow_batch(&self, duration: Duration) {
+        self.is_link_slow.store(self.exceeds_liveness_timeout(duration), Relaxed);
     }
 
     pub fn get_preferred_index(&self) -> usize {

@@ -33,7 +33,7 @@ enum Failure {
     /// The replica asked for a delay.
     Throttled(Box<Problem>, Duration),
     /// Another replica, or a later attempt, may succeed.
-    Transient { cause: String, may_have_applied: bool },
+    Transient { cause: String, may_have_applied: bool, has_reply: bool },
 }
 
 /// What a call has learned so far. It outlives an attempt that the timeout cancels.
@@ -58,10 +58,9 @@ impl Call {
     ) -> Result<Bytes, Error> {
         let mut progress = Progress::default();
         let attempts = self.run_attempts(region, call_timeout, retries_enabled, &mut progress);
-        let error = match timeout(call_timeout, attempts).await {
-            Ok(Ok(body)) => return Ok(body),
-            Ok(Err(error)) => error,
-            Err(_) => progress.describe_timeout(region, call_timeout),
+        let error = match attempts.await {
+            Ok(body) => return Ok(body),
+            Err(error) => error,
         };
         let is_uncertain = self.is_write && (progress.may_have_applied || progress.is_sent);
         Err(match error {
@@ -89,14 +88,39 @@ impl Call {
         retries_enabled: bool,
         progress: &mut Progress,
     ) -> Result<Bytes, Error> {
-        let start_time = Instant::now();
-        loop {
-            let index = region.get_preferred_index();
+        let mut start_time = Instant::now();
+        let mut lane = region.select_lane(self.lane);
+        let mut is_timeout_extended = false;
+        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
+            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
             progress.pending_index = Some(index);
-            let result = self.run_attempt(region, index, || progress.is_sent = true).await;
+            // One transmission over a slow link has its own timeouts, and does not count.
+            let is_exempt = lane == Lane::SlowBatch && !is_timeout_extended;
+            let on_send = || progress.is_sent = true;
+            let result = if is_exempt {
+                let connection = region.replicas[index].get_connection(lane);
+                match timeout(remaining, connection.wait_until_open()).await {
+                    Ok(Ok(())) => self.run_attempt(region, index, lane, on_send).await,
+                    Ok(Err(error)) => Err(error.into()),
+                    Err(_) => break,
+                }
+            } else {
+                match timeout(remaining, self.run_attempt(region, index, lane, on_send)).await {
+                    Ok(result) => result,
+                    Err(_) => break,
+                }
+            };
+            if is_exempt && progress.is_sent {
+                (start_time, is_timeout_extended) = (start_time + attempt_time.elapsed(), true);
+            }
             (progress.pending_index, progress.is_sent) = (None, false);
             let delay = match result {
-                Ok(body) => return Ok(body),
+                Ok(body) => {
+                    if lane == Lane::SlowBatch {
+                        region.report_slow_batch(attempt_time.elapsed());
+                    }
+                    return Ok(body);
+                }
                 Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
                 Err(Failure::Throttled(problem, retry_after)) => {
                     let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
@@ -106,7 +130,12 @@ impl Call {
                     progress.last_cause = Some(problem.to_string());
                     delay
                 }
-                Err(Failure::Transient { cause, may_have_applied }) => {
+                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
+                    let has_timed_out =
+                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
+                    if has_timed_out && lane == Lane::Batch {
+                        lane = Lane::SlowBatch;
+                    }
                     region.report_failure(index);
                     progress.may_have_applied |= may_have_applied;
                     let cause = format!("{}: {cause}", region.replicas[index].url);
@@ -117,23 +146,25 @@ impl Call {
                     compute_backoff(start_time.elapsed())
                 }
             };
-            sleep(delay).await;
+            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
         }
+        Err(progress.describe_timeout(region, call_timeout))
     }
 
     async fn run_attempt(
         &self,
         region: &Region,
         index: usize,
+        lane: Lane,
         on_send: impl FnOnce(),
     ) -> Result<Bytes, Failure> {
-        let connection = region.replicas[index].get_connection(self.lane);
+        let connection = region.replicas[index].get_connection(lane);
         let request = self.build_request(&connection.dialer.authority);
         let response = connection.send_request(request, on_send).await?;
         if !response.status().is_server_error()
             && let Some(leader_url) = response.headers().get(LEADER_HEADER)
         {
-            region.report_leader(leader_url.as_bytes(), self.lane);
+            region.report_leader(leader_url.as_bytes(), lane);
         }
         match response.status() {
             StatusCode::OK => Ok(response.into_body()),
@@ -176,10 +207,11 @@ impl Progress {
 
 impl From<TransportError> for Failure {
     fn from(error: TransportError) -> Self {
-        match error {
-            TransportError::NotSent(cause) => Self::Transient { cause, may_have_applied: false },
-            TransportError::NoReply(cause) => Self::Transient { cause, may_have_applied: true },
-        }
+        let (cause, may_have_applied) = match error {
+            TransportError::NotSent(cause) => (cause, false),
+            TransportError::NoReply(cause) => (cause, true),
+        };
+        Self::Transient { cause, may_have_applied, has_reply: false }
     }
 }
 
@@ -187,7 +219,7 @@ fn classify_response(response: &Response<Bytes>, is_write: bool) -> Failure {
     let status = response.status();
     let Ok(problem) = serde_json::from_slice::<Box<Problem>>(response.body()) else {
         let cause = format!("HTTP {status} without a problem document");
-        return Failure::Transient { cause, may_have_applied: true };
+        return Failure::Transient { cause, may_have_applied: true, has_reply: true };
     };
     if status == StatusCode::TOO_MANY_REQUESTS {
         let seconds = response.headers().get(header::RETRY_AFTER);
@@ -195,13 +227,19 @@ fn classify_response(response: &Response<Bytes>, is_write: bool) -> Failure {
         return Failure::Throttled(problem, Duration::from_secs(seconds.unwrap_or(1).into()));
     }
     match problem.code {
-        ProblemCode::Unavailable | ProblemCode::RequestTimeout => {
-            Failure::Transient { cause: problem.to_string(), may_have_applied: false }
-        }
+        ProblemCode::Unavailable | ProblemCode::RequestTimeout => Failure::Transient {
+            cause: problem.to_string(),
+            may_have_applied: false,
+            has_reply: true,
+        },
         ProblemCode::ChannelStopped => Failure::Refused(problem),
         _ if status.is_client_error() => Failure::Refused(problem),
         _ if status == StatusCode::INTERNAL_SERVER_ERROR && !is_write => Failure::Refused(problem),
-        _ => Failure::Transient { cause: problem.to_string(), may_have_applied: true },
+        _ => Failure::Transient {
+            cause: problem.to_string(),
+            may_have_applied: true,
+            has_reply: true,
+        },
     }
 }
 

@@ -4,5 +4,6 @@ mod documents;
 mod limits;
 mod retries;
 mod roles;
+mod slow_link;
 mod support;
 mod validation;
