@@ -64,6 +64,22 @@ pub struct Transfer {
     pub receipt: Option<String>,
 }
 
+impl From<Transfer> for TransferContent {
+    fn from(transfer: Transfer) -> Self {
+        let Transfer {
+            id,
+            debit_account,
+            credit_account,
+            amount,
+            currency,
+            reference,
+            deadline,
+            ..
+        } = transfer;
+        Self { id, debit_account, credit_account, amount, currency, reference, deadline }
+    }
+}
+
 /// A self-contained proof of each of a transfer's events that a checkpoint covers.
 ///
 /// `proof` is the evidence. The other fields are readable copies that a verifier checks against it.

@@ -6,6 +6,7 @@
 pub mod accounts;
 mod amount;
 mod derived_ids;
+mod labels;
 mod receipts;
 mod report;
 mod sender;

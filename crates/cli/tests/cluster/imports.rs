@@ -140,12 +140,127 @@ async fn repeated_content_is_paid_again_only_on_request() {
 }
 
 #[tokio::test]
+async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
+    let cluster = start_funded_cluster().await;
+    let import = |columns: &str, cells: &str, options: &[&str]| {
+        let csv =
+            format!("debit_account,credit_account,currency,{columns}\nsg:1:1,sg:2:1,EUR,{cells}");
+        let options = [options, &["--dry-run", "--json", "--ignore-column=note"]].concat();
+        run_import(&cluster, "transfer", csv, &options)
+    };
+    for (columns, cells) in [
+        ("amount,reference", "3,400.75"),
+        ("amount,reference", "3,400"),
+        ("amount,reference", "34,75"),
+        ("amount,reference", "3.400,75"),
+        ("amount,note", "3, 400.75"),
+        ("amount,reference,note", "3,400,000.75"),
+        ("reference,amount", "3,400.75"),
+    ] {
+        assert_failure(&import(columns, cells, &[]), "line 2: the amount is ambiguous");
+    }
+    for (cells, options, expected) in [
+        ("\"3,400.75\",", &[][..], "3400.75"),
+        ("\"3\",400", &[], "3.00"),
+        ("3,4711", &[], "3.00"),
+        ("3.50,400", &[], "3.50"),
+        ("3,400", &["--no-omitted-cells"], "3.00"),
+    ] {
+        let output = import("amount,reference", cells, options);
+        assert_eq!(list_members(&output, "amount"), json!([expected]), "{cells}");
+    }
+}
+
+/// Each import has a state directory of its own, as on another machine.
+fn run_labeled_import(cluster: &TestCluster, rows: &str, options: &[&str]) -> Output {
+    let directory = tempfile::tempdir().unwrap();
+    let state_option = format!("--state-directory={}", directory.path().display());
+    let csv = format!("{},deadline\n{rows}", HEADER.trim_end());
+    run_import(cluster, "transfer", csv, &[options, &[&state_option]].concat())
+}
+
+#[tokio::test]
+async fn changed_row_under_a_used_label_is_paid_only_on_request() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    // The last two are the accounts of the label's marker.
+    for account in ["sg:1:1", "fra:1:1", "sg:1:99999999999998", "sg:1:99999999999999"] {
+        cluster.open_account(account, 1000).await;
+    }
+    cluster.open_account("sg:2:1", 0).await;
+    let (kept, original) = ("sg:1:1,sg:2:1,1,JPY,a,\n", "sg:1:1,sg:2:1,10,JPY,Zo\u{eb} B,\n");
+    let import = |rows: &str, options: &[&str]| run_labeled_import(&cluster, rows, options);
+    assert!(import(kept, &["--label=wages", "--dry-run"]).status.success());
+    for rows in [format!("{kept}{original}"), format!("{original}{kept}"), kept.into()] {
+        assert!(import(&rows, &["--label=wages"]).status.success());
+    }
+    for changed in [
+        "sg:1:1,sg:2:1,10,JPY,Zoe\u{308} B,\n",
+        "sg:1:1,sg:2:1,10,JPY,Zo\u{eb}\u{a0}B,\n",
+        "sg:1:1,sg:2:1,10,JPY,Zo\u{eb} B,2999-01-01T00:00Z\n",
+        "fra:1:1,sg:2:1,10,JPY,Zo\u{eb} B,\n",
+    ] {
+        assert_failure(&import(changed, &["--label=wages"]), "1 of 1 rows, from line 2 on");
+        let rows = format!("{kept}{changed}");
+        assert_failure(&import(&rows, &["--label=wages", "--dry-run"]), "1 of 2 rows, from line 3");
+    }
+    assert_failure(&import(original, &["--label=Wages "]), "was used before");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
+
+    let extended = format!("{kept}{original}sg:1:1,sg:2:1,100,JPY,c,\n");
+    assert!(import(&extended, &["--label=wages", "--allow-new-rows"]).status.success());
+    assert!(import(&extended, &["--label=wages"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn label_that_was_used_without_a_marker_is_found() {
+    let cluster = start_funded_cluster().await;
+    let rows = "sg:1:1,sg:2:1,1,JPY,a,2999-01-01T00:00Z\nsg:1:1,sg:2:1,10,JPY,b,\n";
+    // Release 0.1.0 sent the same ids, and nothing else. Here it stops after the first row.
+    let output = run_labeled_import(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
+    let id = list_members(&output, "id")[0].as_str().unwrap().to_owned();
+    let send = "transfer send sg:1:1 sg:2:1 1 JPY --reference a --deadline 2999-01-01T00:00Z";
+    cluster.run_text(&format!("{send} --id {id}")).await;
+
+    for rows in [rows, &rows.replace("2999", "2998")] {
+        assert_failure(&run_labeled_import(&cluster, rows, &["--label=old"]), "was used before");
+    }
+    let output = run_labeled_import(&cluster, rows, &["--label=old", "--allow-new-rows"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
+}
+
+#[tokio::test]
+async fn one_of_several_concurrent_files_under_a_label_is_paid() {
+    let cluster = start_funded_cluster().await;
+    let files =
+        ["a", "b", "c", "d"].map(|it| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{it}")));
+    let children = files.each_ref().map(|file| {
+        let arguments = ["transfer", "import", file.path().to_str().unwrap(), "--label=rent"];
+        cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    });
+    let statuses = children.map(|mut child| child.wait().unwrap());
+    assert_eq!(statuses.iter().filter(|status| status.success()).count(), 1);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+}
+
+#[tokio::test]
 async fn killed_import_finishes_when_it_is_run_again() {
+    assert_killed_import_finishes(&[]).await;
+}
+
+#[tokio::test]
+async fn killed_import_with_a_label_finishes_when_it_is_run_again() {
+    assert_killed_import_finishes(&["--label=invoices"]).await;
+}
+
+async fn assert_killed_import_finishes(options: &[&str]) {
     const ROW_COUNT: u64 = 60_000;
     let cluster = start_funded_cluster().await;
     let rows = (0..ROW_COUNT).map(|number| format!("sg:1:1,sg:2:1,1,JPY,invoice {number}\n"));
     let file = create_file(HEADER.to_owned() + &rows.collect::<String>());
-    let arguments = ["transfer", "import", file.path().to_str().unwrap()];
+    let arguments = [&["transfer", "import", file.path().to_str().unwrap()], options].concat();
     // Nothing reads the results, so the command cannot end before it is killed.
     let mut command = cluster.build_command(&arguments);
     let mut child = command.stdout(Stdio::piped()).spawn().unwrap();

@@ -106,6 +106,16 @@ pub fn parse_amount(
     Ok(currency.parse_amount(&canonical)?)
 }
 
+/// Returns whether `text` is a number under either convention. After a decimal comma, it has no more
+/// decimals than `currency`, so that `100,4711` is an amount and an invoice number.
+pub fn is_amount(text: &str, currency: Currency) -> bool {
+    let has_valid_fraction = |(_, fraction): (&str, &str)| {
+        fraction.trim_end_matches('0').len() <= currency.decimal_count() as usize
+    };
+    DecimalSeparator::Point.split_number(text).is_some()
+        || DecimalSeparator::Comma.split_number(text).is_some_and(has_valid_fraction)
+}
+
 /// Refuses text such as `1.23457E+15`, which a spreadsheet writes in place of a long number.
 pub fn check_not_scientific(text: &str) -> Result<()> {
     let parts = text.split_once("E+").or_else(|| text.split_once("e+"));

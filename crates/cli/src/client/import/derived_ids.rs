@@ -51,7 +51,7 @@ impl<'a> IdDeriver<'a> {
     }
 }
 
-fn compute_id(label: &str, transfer: &TransferRequest, occurrence: u64) -> Uuid {
+pub fn compute_id(label: &str, transfer: &TransferRequest, occurrence: u64) -> Uuid {
     let deadline = transfer.deadline.map(|time| time.as_millisecond().to_string());
     let mut hasher = Sha256::new();
     for field in [
@@ -81,7 +81,8 @@ pub async fn check_rows_are_new(
     bail!(
         "{} of {} rows, from line {} on, equal rows of an earlier import, and the file has no id \
          column to say whether they are the same payments; nothing was sent.\n  \
-         If they are the same, pass --resume: it sends only the others, and lists every result.\n  \
+         If they are the same, pass --resume: it pays the others, including any row whose \
+         text has changed, and lists every result.\n  \
          If they are new, pass a --label that was not used before, such as today's date.",
         indexes.len(),
         rows.items.len(),

@@ -10,8 +10,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
-    Client, Error,
-    api::{BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Reason, TransferRequest},
+    Client, Error, Origin,
+    api::{
+        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, ProblemCode, Reason, Transfer,
+        TransferRequest, Uuid,
+    },
 };
 use zledger_types::{BankId, Genesis};
 
@@ -40,9 +43,11 @@ impl RowResult {
 }
 
 /// The rows of one bank and region, which keep their order.
-struct Lane {
-    client: Client,
-    row_indexes: Vec<usize>,
+pub struct Lane {
+    pub client: Client,
+    pub region: String,
+    pub bank: u16,
+    pub row_indexes: Vec<usize>,
 }
 
 pub struct Sender<'a, T> {
@@ -63,12 +68,18 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let session = options.open_owner_session(account);
                     let context = || format!("line {}; nothing was sent", rows.lines[index]);
                     let client = session.with_context(context)?.client;
-                    entry.insert(Lane { client, row_indexes: Vec::new() })
+                    let (region, bank) = prefix.split_once(':').expect("it was validated");
+                    let (region, bank) = (region.to_owned(), bank.parse()?);
+                    entry.insert(Lane { client, region, bank, row_indexes: Vec::new() })
                 }
             };
             lane.row_indexes.push(index);
         }
         Ok(Self { items: &rows.items, lanes: lanes.into_values().collect() })
+    }
+
+    pub fn list_lanes(&self) -> &[Lane] {
+        &self.lanes
     }
 
     /// Returns the results in the order of the rows.
@@ -140,9 +151,10 @@ impl Sender<'_, TransferRequest> {
             let get_payee = |index: usize| &self.items[index].credit_account;
             let is_new = |&index: &usize| genesis.parse_account_id(get_payee(index)).is_err();
             let mut indexes = lane.row_indexes.iter().copied().filter(is_new).peekable();
-            let Some(&first_index) = indexes.peek() else { continue };
-            let region = self.items[first_index].debit_account.get_region();
-            let banks = lane.client.get_directory(region).await?.banks;
+            if indexes.peek().is_none() {
+                continue;
+            }
+            let banks = lane.client.get_directory(&lane.region).await?.banks;
             let is_member = |bank: BankId| banks.iter().any(|member| member.bank == bank.0);
             for (index, payee) in indexes.map(|index| (index, get_payee(index))) {
                 (genesis.parse_account_id_with(payee, is_member)).with_context(|| {
@@ -160,8 +172,7 @@ impl Sender<'_, TransferRequest> {
             let mut recorded_indexes = Vec::new();
             for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
                 let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
-                let region = self.items[indexes[0]].debit_account.get_region();
-                let transfers = lane.client.lookup_transfers(region, &ids, None).await?;
+                let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
                 let pairs = indexes.iter().zip(transfers);
                 recorded_indexes.extend(pairs.filter_map(|(&index, found)| found.map(|_| index)));
                 progress.inc(ids.len() as u64);
@@ -170,6 +181,24 @@ impl Sender<'_, TransferRequest> {
         });
         Ok(try_join_all(searches).await?.concat())
     }
+}
+
+/// Looks up transfers that the client's bank sent from `region`. It names the source region only if
+/// it must, because a replica of release 0.1.0 refuses that.
+pub async fn lookup_sent_transfers(
+    client: &Client,
+    region: &str,
+    ids: &[Uuid],
+) -> Result<Vec<Option<Transfer>>, Error> {
+    let transfers = match client.lookup_transfers(region, ids, None).await {
+        Err(error) if error.has_code(ProblemCode::AmbiguousId) => {
+            let origin = Origin { bank: None, source_region: Some(region) };
+            client.lookup_transfers(region, ids, origin).await
+        }
+        result => result,
+    };
+    let is_sent = |transfer: &Transfer| transfer.debit_account.get_region() == region;
+    Ok(transfers?.into_iter().map(|transfer| transfer.filter(is_sent)).collect())
 }
 
 fn open_receipt_file(path: &Path) -> Result<ReceiptFile> {

@@ -75,6 +75,43 @@ impl<'a, const N: usize> Table<'a, N> {
     /// Calls `visit` with the line number and cells of each row that is not empty. The cell of an
     /// absent column is empty. The error lists the first rows that failed.
     pub fn visit_rows(&self, mut visit: impl FnMut(u64, [&str; N]) -> Result<()>) -> Result<()> {
+        self.visit_records(|line, record, _| visit(line, self.select_cells(record)))
+    }
+
+    /// Calls `visit` with a row's cells and with the text of its cell in `column_index` joined to
+    /// either neighbor, if no quotation mark separates the two.
+    pub fn visit_unquoted_pairs(
+        &self,
+        column_index: usize,
+        mut visit: impl FnMut([&str; N], &str) -> Result<()>,
+    ) -> Result<()> {
+        let Some(index) = self.indexes[column_index] else { return Ok(()) };
+        let delimiter = char::from(self.delimiter);
+        self.visit_records(|_, record, text| {
+            for left_index in index.saturating_sub(1)..=index {
+                let (left, Some(right)) = (&record[left_index], record.get(left_index + 1)) else {
+                    continue;
+                };
+                let is_between_digits = left.trim_end().ends_with(|it: char| it.is_ascii_digit())
+                    && right.trim_start().starts_with(|it: char| it.is_ascii_digit());
+                if is_between_digits && text.contains(&format!("{left}{delimiter}{right}")) {
+                    let pair = format!("{}{delimiter}{}", left.trim(), right.trim());
+                    visit(self.select_cells(record), &pair)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn select_cells<'r>(&self, record: &'r StringRecord) -> [&'r str; N] {
+        self.indexes.map(|index| index.and_then(|it| record.get(it)).unwrap_or(""))
+    }
+
+    /// Calls `visit` with the line number, the cells and the text of each row that is not empty.
+    fn visit_records(
+        &self,
+        mut visit: impl FnMut(u64, &StringRecord, &str) -> Result<()>,
+    ) -> Result<()> {
         let (mut errors, mut error_count) = (String::new(), 0);
         let (mut reader, mut record) =
             (open_reader(self.text, self.delimiter), StringRecord::new());
@@ -87,8 +124,10 @@ impl<'a, const N: usize> Table<'a, N> {
                 continue;
             }
             let line = lines.find_line(&record);
-            let cells = self.indexes.map(|index| index.and_then(|it| record.get(it)).unwrap_or(""));
-            if let Err(error) = self.check_shape(&record).and_then(|()| visit(line, cells)) {
+            let start = record.position().expect("the record was read").byte() as usize;
+            let text = &self.text[start..reader.position().byte() as usize];
+            if let Err(error) = self.check_shape(&record).and_then(|()| visit(line, &record, text))
+            {
                 error_count += 1;
                 if error_count <= MAX_REPORTED_ERROR_COUNT {
                     errors += &format!("\n  line {line}: {error:#}");

@@ -13,8 +13,9 @@ use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 
 use super::{
     FileArguments, Item, Options, Rows,
-    amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, parse_amount},
+    amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
     derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new},
+    labels::{LabeledImport, NewMarkers},
     load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
     sender::{RowResult, Sender},
@@ -31,6 +32,7 @@ const COLUMNS: [Column; 7] = [
     Column { names: &["deadline"], is_required: false },
 ];
 const ID_COLUMN_INDEX: usize = 0;
+const AMOUNT_COLUMN_INDEX: usize = 3;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -43,12 +45,18 @@ pub struct Arguments {
     /// paid once for each label
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     label: Option<String>,
+    /// With a label that was used for another file: pay the rows that that file lacked
+    #[arg(long, requires = "label")]
+    allow_new_rows: bool,
     /// Without an id column or a label: rows that were imported before are the same payments
     #[arg(long, conflicts_with = "label")]
     resume: bool,
     /// Without an id column: identical rows are separate payments
     #[arg(long)]
     allow_identical_rows: bool,
+    /// No row omits a cell, so an amount next to a cell of digits is not one split number
+    #[arg(long)]
+    no_omitted_cells: bool,
     /// Where to note an unfinished import [default: client-state, next to the cluster file]
     #[arg(long, env = "ZLEDGER_STATE_DIRECTORY")]
     state_directory: Option<PathBuf>,
@@ -70,7 +78,16 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
     if marker.as_ref().is_some_and(|marker| !arguments.resume && !marker.is_recent()) {
         check_rows_are_new(&sender, &rows).await?;
     }
+    let mut label_markers = NewMarkers::default();
+    if let Some(label) = &arguments.label {
+        let import = LabeledImport::new(label, &sender, &rows);
+        let result = import.check_rows(&genesis, arguments.allow_new_rows).await;
+        label_markers = result.context("nothing was sent")?;
+    }
     let reporter = Reporter::open(file, options.json)?;
+    if !file.dry_run {
+        label_markers.record_markers().await.context("no row was sent")?;
+    }
     let marker = marker.filter(|_| !file.dry_run);
     marker.as_ref().map(UnfinishedMarker::create).transpose()?;
     let results = sender.send_rows(file).await?;
@@ -88,6 +105,9 @@ fn parse_rows(
 ) -> Result<Rows<TransferRequest>> {
     let has_ids = table.has_column(ID_COLUMN_INDEX);
     ensure!(!has_ids || arguments.label.is_none(), "--label has no effect with an id column");
+    if !arguments.no_omitted_cells {
+        check_amounts_are_whole(table)?;
+    }
     let separator = match arguments.decimal_separator {
         Some(separator) => Some(separator),
         None => infer_separator(table)?,
@@ -107,6 +127,18 @@ fn parse_rows(
         Ok(())
     })?;
     Ok(rows)
+}
+
+/// A row that omits one cell and has an unquoted `1,250.50` has as many cells as the header.
+fn check_amounts_are_whole(table: &Table<7>) -> Result<()> {
+    table.visit_unquoted_pairs(AMOUNT_COLUMN_INDEX, |[_, _, _, amount, currency, ..], pair| {
+        ensure!(
+            !parse_currency(currency).is_ok_and(|currency| is_amount(pair, currency)),
+            "the amount is ambiguous: it is {amount:?}, or {pair:?} in a row that omits a cell. \
+             Put the whole amount in quotation marks, or pass --no-omitted-cells if it is {amount:?}"
+        );
+        Ok(())
+    })
 }
 
 fn infer_separator(table: &Table<7>) -> Result<Option<DecimalSeparator>> {
