@@ -52,6 +52,8 @@ pub struct Status {
     pub links: BTreeMap<RegionName, Link>,
     /// The condition of the replica's data directory.
     pub storage: Storage,
+    /// The comparison of the clocks. Release 0.1.0 has none.
+    pub clock: Option<crate::Clock>,
     /// When the `replica` and `authority` certificates that the process uses expire, and the first
     /// unrevoked `bank`, `treasury`, `operator` and `auditor` credential that it knows.
     #[serde(default)]

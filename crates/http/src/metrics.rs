@@ -10,7 +10,7 @@ use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
     TextEncoder, core::Collector, exponential_buckets,
 };
-use zledger_api::{Link, LinkMode, ReplicaRole, Status};
+use zledger_api::{Link, LinkMode, ReplicaRole, Status, TimeSource};
 
 pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -30,6 +30,12 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("checkpoint_age_seconds", "Age of the latest checkpoint", |it| it.checkpoint_age_ms.map(convert_ms)),
     ("readable_checkpoint", "Checkpoint of remote reads", |it| Some(it.readable_checkpoint as f64)),
     ("alarms", "Active alarms", |it| Some(it.alarms.len() as f64)),
+    ("clock_time_seconds", "The region's time", |it| Some(it.clock.as_ref()?.time.as_millisecond() as f64 / 1000.0)),
+    ("clock_skew_seconds", "Own clock minus the voters' median", |it| Some(it.clock.as_ref()?.skew_ms? as f64 / 1000.0)),
+    ("clock_region_skew_seconds", "The voters' median minus the other regions' time", |it| Some(it.clock.as_ref()?.region_skew_ms? as f64 / 1000.0)),
+    ("clock_paused", "1 if no majority of the voters' clocks agrees", |it| Some((it.clock.as_ref()?.source == TimeSource::None).into())),
+    ("clock_ledger_lead_seconds", "Ledger time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.ledger_lead_ms))),
+    ("clock_checkpoint_lead_seconds", "Checkpoint time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.checkpoint_lead_ms))),
     ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),
     ("disk_headroom_bytes", "Free disk space above the limit", |it| Some(it.storage.get_headroom_bytes() as f64)),
     ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),

@@ -8,11 +8,13 @@ use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, RegionId, RegionView, Signer,
+    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, RegionId, RegionView,
+    Signer,
 };
 
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::node::clock::RegionClock;
 use crate::node::{HeadVerdict, Leadership};
 use crate::peer_versions::PeerVersions;
 use crate::{Health, Settings};
@@ -39,6 +41,11 @@ pub(crate) struct Context {
     pub history: History,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
+    pub clock: Mutex<RegionClock>,
+    /// The `time_ms` of the last executed block.
+    pub executed_time_ms: AtomicU64,
+    /// The monotonic time at which the last seal was executed.
+    pub sealed_at_ms: AtomicU64,
     /// What the other regions say about the heads of a leadership.
     pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
     /// Whether writes wait for that verdict.
@@ -102,6 +109,11 @@ impl Context {
     pub fn get_history_alarm_kind(&self) -> Option<AlarmKind> {
         let kind = self.history.get_view().peers[self.region().index()].alarm.as_ref()?.kind;
         matches!(kind, AlarmKind::Rollback | AlarmKind::Fork).then_some(kind)
+    }
+
+    /// Returns `now` with the region's time in place of this machine's.
+    pub fn read_time(&self, now: Now) -> Now {
+        Now { unix_ms: self.clock.lock().estimate_time(now).unix_ms, ..now }
     }
 
     pub fn get_leader(&self) -> Option<u8> {

@@ -68,6 +68,7 @@ impl Executor {
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
+        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
         let concerns_gateway = !block.commands.is_empty()
             || self.ledger.administration().changed_height == entry.index;
         // The outbox limit must count every acknowledged hold.
@@ -98,7 +99,9 @@ impl Executor {
         let was_idle = self.schedule.is_idle();
         self.schedule.record_block(executed.get_weight() as u64, has_writes);
         if *is_sealed {
-            self.schedule.record_seal(ports.now().monotonic_us);
+            let now = ports.now();
+            self.schedule.record_seal(now.monotonic_us);
+            self.context.sealed_at_ms.store(now.monotonic_ms(), Ordering::Relaxed);
         }
         if self.schedule.is_idle() != was_idle {
             self.context.is_idle.store(!was_idle, Ordering::Relaxed);

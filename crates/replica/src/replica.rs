@@ -11,6 +11,7 @@ use zledger_types::{Genesis, Signer};
 use crate::context::Context;
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::node::clock::RegionClock;
 use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::{
@@ -72,7 +73,12 @@ impl<P: Ports> Replica<P> {
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
         let (secret, cache_weight) =
             (health.get_identity().index_secret, settings.block_cache_weight);
+        let voters = ledger.get_view().membership.get_current().list_voters().collect();
+        let clock = RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
         let context = Arc::new(Context {
+            clock: Mutex::new(clock),
+            executed_time_ms: ledger.time_ms().into(),
+            sealed_at_ms: 0.into(),
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),

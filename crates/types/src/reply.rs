@@ -136,6 +136,8 @@ pub struct ReplicaStatus {
     pub alarms: Vec<Arc<Alarm>>,
     /// The condition of the data directory.
     pub storage: crate::StorageStatus,
+    /// The comparison of the clocks.
+    pub clock: crate::ClockStatus,
 }
 
 /// What a replica's process knows about its certificates and sockets.

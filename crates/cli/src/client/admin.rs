@@ -10,6 +10,7 @@ mod drain;
 mod link;
 mod members;
 mod show;
+mod time;
 mod version;
 
 use anyhow::Result;
@@ -51,6 +52,9 @@ enum Command {
     /// Issue, rotate, revoke and list client credentials
     #[command(subcommand)]
     Credential(credential::Command),
+    /// Recover from a ledger time that is in the future
+    #[command(subcommand)]
+    Time(time::Command),
     /// Switch to the formats and rules of a later protocol version, after an upgrade
     ActivateVersion(version::Arguments),
 }
@@ -70,6 +74,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
+            Command::Time(command) => time::run(connect()?, command).await,
             Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,
         }

@@ -95,6 +95,7 @@ impl Backend for ChainBackend {
             readable_checkpoint: 0,
             links: Vec::new(),
             alarms: served.alarms.clone(),
+            clock: Default::default(),
             storage: StorageStatus::default(),
         }
     }

@@ -2,8 +2,8 @@
 
 use zledger_api as api;
 use zledger_types::{
-    Alarm, DrainLimit, HostStatus, LinkMode, LinkStatus, RegionSettings, ReplicaStatus,
-    StorageStatus,
+    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, RegionSettings,
+    ReplicaStatus, StorageStatus, TimeSource,
 };
 
 use super::{Renderer, convert_time, encode_base64};
@@ -45,6 +45,7 @@ impl Renderer {
             checkpoint_age_ms: status.checkpoint_age_ms,
             readable_checkpoint: status.readable_checkpoint,
             alarms,
+            clock: Some(render_clock(status.clock)),
             storage: render_storage(status.storage),
             links: links.collect(),
             certificate_expiries: expiries.collect(),
@@ -84,6 +85,23 @@ impl Renderer {
             evidence: None,
             is_evidence_withheld: false,
         })
+    }
+}
+
+fn render_clock(clock: ClockStatus) -> api::Clock {
+    api::Clock {
+        time: convert_time(clock.unix_ms),
+        source: match clock.source {
+            TimeSource::Majority => api::TimeSource::Majority,
+            TimeSource::OtherRegions => api::TimeSource::OtherRegions,
+            TimeSource::Minority => api::TimeSource::Minority,
+            TimeSource::None => api::TimeSource::None,
+        },
+        skew_ms: clock.skew_ms,
+        region_skew_ms: clock.region_skew_ms,
+        sampled_region_count: clock.sampled_region_count,
+        ledger_lead_ms: clock.ledger_lead_ms,
+        checkpoint_lead_ms: clock.checkpoint_lead_ms,
     }
 }
 

@@ -90,6 +90,8 @@ pub(super) struct Batcher {
     small: FairQueue<BankId, Queued>,
     large: FairQueue<BankId, Queued>,
     are_submissions_paused: bool,
+    /// The next round's time. Without one, a round has only control commands.
+    time_ms: Option<u64>,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
     unexecuted: VecDeque<Unexecuted>,
@@ -107,6 +109,7 @@ impl Batcher {
             small: FairQueue::new(MAX_QUEUE_WEIGHT),
             large: FairQueue::new(MAX_QUEUE_WEIGHT),
             are_submissions_paused: false,
+            time_ms: Some(0),
             controls: Queue::new(),
             deliveries: Queue::new(),
             unexecuted: VecDeque::new(),
@@ -133,6 +136,15 @@ impl Batcher {
         self.are_submissions_paused = is_paused;
     }
 
+    /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
+    pub fn set_time(&mut self, time_ms: Option<u64>) {
+        self.time_ms = time_ms;
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.time_ms.is_some()
+    }
+
     /// The gateway and the mirror bound how many commands they have outstanding.
     pub fn push_command(&mut self, command: Command) {
         let weight = command.get_weight();
@@ -157,7 +169,7 @@ impl Batcher {
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
         let has_submissions = !(self.small.is_empty() && self.large.is_empty());
-        if (has_submissions && !self.are_submissions_paused) || !self.controls.items.is_empty() {
+        if (has_submissions && self.can_take_submissions()) || !self.controls.items.is_empty() {
             0
         } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
             self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
@@ -170,7 +182,7 @@ impl Batcher {
     /// that it took.
     pub fn build_round(&mut self, height: u64, now: Now) -> (Vec<Block>, Vec<Answer>) {
         let [small_weight, large_weight, control_weight] = ROUND_WEIGHTS;
-        let (small, large) = if self.are_submissions_paused {
+        let (small, large) = if !self.can_take_submissions() {
             Default::default()
         } else {
             (self.small.take(small_weight), self.large.take(large_weight))
@@ -202,7 +214,8 @@ impl Batcher {
             self.pacer.record_bulk_work();
         }
 
-        let mut blocks = vec![Block { time_ms: now.unix_ms, ..Block::default() }; last + 1];
+        let time_ms = self.time_ms.unwrap_or(0);
+        let mut blocks = vec![Block { time_ms, ..Block::default() }; last + 1];
         let mut answers = Vec::with_capacity(small.len() + large.len());
         for (submissions, index) in [(small, 0), (large, last)] {
             for Queued { origin, submission, .. } in submissions {
@@ -269,8 +282,14 @@ impl Batcher {
         queued_weight - self.deliveries.weight
     }
 
+    fn can_take_submissions(&self) -> bool {
+        self.has_time() && !self.are_submissions_paused
+    }
+
     fn can_propose_slice(&self) -> bool {
-        self.unexecuted.iter().filter(|block| block.has_slice).count() < MAX_UNEXECUTED_SLICE_COUNT
+        self.has_time()
+            && self.unexecuted.iter().filter(|block| block.has_slice).count()
+                < MAX_UNEXECUTED_SLICE_COUNT
     }
 
     fn classify_block(&self, block: &Block) -> Unsealed {

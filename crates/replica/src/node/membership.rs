@@ -150,7 +150,8 @@ impl Node {
         let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });
         let commands = vec![Command::Control(Control::RecordMemberSet(endorsed))];
         // The seal replaces the heads that the gateway withheld while the set was pending.
-        let block = Block { time_ms: now.unix_ms, is_sealed: true, requests: Vec::new(), commands };
+        let time_ms = self.choose_block_time(now).unwrap_or(0);
+        let block = Block { time_ms, is_sealed: true, requests: Vec::new(), commands };
         let learners = pending.members.iter().filter(|(_, member)| !member.is_voter);
         let configuration = Configuration {
             number: pending.number,

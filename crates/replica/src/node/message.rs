@@ -6,6 +6,7 @@ use zledger_types::{
 };
 
 use super::MembershipInput;
+use super::clock::ClockMessage;
 use super::pending::SubmitReply;
 use crate::executor::Query;
 use crate::message::find_entry_version;
@@ -105,6 +106,8 @@ pub enum NodeMessage {
     Attestation(Box<DiskAttestation>),
     /// A signature, for the leader, of the pending member set with the number.
     Endorsement(u32, Box<ReplicaSignature>),
+    /// A sample of a replica's clock.
+    Clock(ClockMessage),
 }
 
 impl NodeMessage {
@@ -115,6 +118,7 @@ impl NodeMessage {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
             }
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
+            Self::Clock(_) => ProtocolVersion::V2,
         }
     }
 }

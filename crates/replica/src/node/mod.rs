@@ -3,6 +3,8 @@
 
 mod admission;
 mod batcher;
+mod block_time;
+pub(crate) mod clock;
 mod disk;
 mod dispatch;
 mod fanout;
@@ -28,6 +30,7 @@ use zledger_types::Now;
 use zledger_types::encoding::{Format, Tag};
 
 use self::batcher::{Answer, Batcher};
+use self::block_time::ClockState;
 use self::disk::DiskState;
 use self::fanout::Fanout;
 pub use self::membership::MembershipInput;
@@ -73,6 +76,7 @@ pub struct Node {
     unexecuted_bytes: u64,
     next_tick_us: u64,
     next_expiry_us: u64,
+    clock: ClockState,
     disk: DiskState,
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
@@ -94,6 +98,7 @@ impl Node {
             unexecuted_bytes: 0,
             next_tick_us: 0,
             next_expiry_us: 0,
+            clock: ClockState::default(),
             disk: DiskState::default(),
             membership: MembershipState::default(),
             resumption: None,
@@ -103,6 +108,7 @@ impl Node {
     fn handle_message(&mut self, from: u8, message: NodeMessage, ports: &impl Ports) {
         match message {
             NodeMessage::Consensus(message) => self.consensus.handle_message(from, message),
+            NodeMessage::Clock(message) => self.handle_clock_message(from, message, ports),
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)
@@ -163,6 +169,7 @@ impl Node {
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
+        self.clock.leadership_start_us = ports.now().monotonic_us;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
@@ -238,8 +245,10 @@ impl Actor for Node {
         if self.context.is_suspended {
             return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
         }
-        self.tick(ports.now());
-        self.poll_membership(ports.now(), ports);
+        let now = ports.now();
+        self.tick(now);
+        self.poll_clock(now, ports);
+        self.poll_membership(now, ports);
         loop {
             self.poll_disk(ports)?;
             let status = self.update_role(ports);

@@ -33,6 +33,11 @@ impl Node {
         if !can_start_round {
             return None;
         }
+        if !batcher.has_time() || batcher.get_due_time_us() <= now.monotonic_us {
+            let time_ms = self.choose_block_time(now);
+            self.leader_state.as_mut()?.1.set_time(time_ms);
+        }
+        let (_, batcher) = self.leader_state.as_mut()?;
         let due_time_us = batcher.get_due_time_us();
         if due_time_us > now.monotonic_us {
             return Some(due_time_us);

@@ -20,6 +20,11 @@ impl<P: Ports> Service<P> {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
 
+    /// Returns the region's time, which no single machine's clock decides.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.context.read_time(self.ports.now()).unix_ms
+    }
+
     /// Returns how long a request waits for a leader and a majority.
     pub fn get_request_timeout(&self) -> Duration {
         Duration::from_micros(self.context.settings.get_request_timeout_us())
@@ -31,6 +36,6 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-        Ok(RegionSettings { administration, link, time_ms: self.ports.now().unix_ms })
+        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
     }
 }

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use zledger_types::{ChannelSummary, Currency, Head, LinkStatus, RegionView, ReplicaStatus};
+use zledger_types::{
+    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionView, ReplicaStatus,
+    TimeSource, get_unix_ms,
+};
 
 use super::Service;
 use crate::Ports;
@@ -23,7 +26,15 @@ impl<P: Ports> Service<P> {
         let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
         let now = self.ports.now();
         let head = context.executed_head.lock().clone();
-        let get_age_ms = |time_ms| now.unix_ms.saturating_sub(time_ms);
+        let clock = self.get_clock_status(&view, now);
+        let get_age_ms = |time_ms| clock.unix_ms.saturating_sub(get_unix_ms(time_ms));
+        // A ledger time that is paused or in the future says nothing about a seal's age.
+        let sealed_at_ms = context.sealed_at_ms.load(Ordering::Relaxed);
+        let execution_age_ms = now.monotonic_ms().saturating_sub(sealed_at_ms);
+        let get_head_age_ms = |head: &Head| match clock.source {
+            TimeSource::None if clock.skew_ms.is_some() => execution_age_ms,
+            _ => execution_age_ms.max(get_age_ms(head.time_ms)),
+        };
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
             &context.is_snapshot_postponed,
@@ -39,7 +50,7 @@ impl<P: Ports> Service<P> {
             height: context.history.get_height(),
             members: view.membership.get_current().members.keys().copied().collect(),
             quorum_size: view.membership.get_current().get_majority() as u8,
-            head_age_ms: head.as_ref().map(|head| get_age_ms(head.time_ms)),
+            head_age_ms: head.as_ref().map(get_head_age_ms),
             checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
@@ -47,8 +58,20 @@ impl<P: Ports> Service<P> {
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             storage: context.health.get_status(now.monotonic_ms()),
-            links: self.list_links(&view, head.as_ref(), now.unix_ms),
+            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
+            clock,
             alarms: alarms.collect(),
+        }
+    }
+
+    fn get_clock_status(&self, view: &RegionView, now: Now) -> ClockStatus {
+        let clock = self.context.clock.lock().estimate_time(now);
+        let get_lead_ms = |time_ms| get_unix_ms(time_ms).saturating_sub(clock.unix_ms);
+        let checkpoint = view.global.latest_checkpoint.as_ref();
+        ClockStatus {
+            ledger_lead_ms: get_lead_ms(self.context.executed_time_ms.load(Ordering::Relaxed)),
+            checkpoint_lead_ms: checkpoint.map_or(0, |it| get_lead_ms(it.time_ms)),
+            ..clock
         }
     }
 

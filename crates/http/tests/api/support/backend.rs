@@ -140,6 +140,7 @@ impl Backend for MemoryBackend {
             readable_checkpoint: state.checkpoint,
             links: vec![link],
             alarms: state.alarms.clone(),
+            clock: Default::default(),
         }
     }
 
