@@ -23,6 +23,9 @@ pub struct Checkpoint {
     pub heads: BTreeMap<RegionName, Head>,
     /// The totals over all regions.
     pub totals: BTreeMap<Currency, Totals>,
+    /// Whether `totals` is empty because the credential is a bank's.
+    #[serde(default)]
+    pub are_totals_withheld: bool,
 }
 
 /// A region's certified head.

@@ -118,6 +118,7 @@ impl Renderer {
             time: convert_time(checkpoint.time_ms),
             note,
             heads: heads.collect(),
+            are_totals_withheld: false,
             totals,
         })
     }

@@ -1,9 +1,10 @@
 //! Global checkpoints.
 
-use axum::{extract::State, response::Response};
+use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
+use zledger_types::Principal;
 
-use super::Shared;
+use super::{Caller, Shared};
 use crate::{
     Backend,
     decode::{PathParameter, Query},
@@ -18,10 +19,11 @@ use crate::{
 )]
 pub(crate) async fn get_latest_checkpoint<B: Backend>(
     State(service): Shared<B>,
+    Extension(principal): Caller,
     _: Query,
 ) -> Result<Response> {
     let checkpoint = service.backend.read_checkpoint(None).await?;
-    Ok(encode_json(&service.renderer.render_checkpoint(checkpoint)?))
+    Ok(encode_checkpoint(service.renderer.render_checkpoint(checkpoint)?, principal))
 }
 
 /// Reads a checkpoint by its number, from 1.
@@ -31,6 +33,7 @@ pub(crate) async fn get_latest_checkpoint<B: Backend>(
 )]
 pub(crate) async fn get_checkpoint<B: Backend>(
     State(service): Shared<B>,
+    Extension(principal): Caller,
     PathParameter(text): PathParameter,
     _: Query,
 ) -> Result<Response> {
@@ -38,5 +41,14 @@ pub(crate) async fn get_checkpoint<B: Backend>(
         Error::for_invalid_field("number", &text, "expected a checkpoint number or \"latest\"")
     })?;
     let checkpoint = service.backend.read_checkpoint(Some(number)).await?;
-    Ok(encode_json(&service.renderer.render_checkpoint(checkpoint)?))
+    Ok(encode_checkpoint(service.renderer.render_checkpoint(checkpoint)?, principal))
+}
+
+/// While one transfer is held, `in_flight` is its amount, so a bank gets no totals.
+fn encode_checkpoint(mut checkpoint: api::Checkpoint, principal: Principal) -> Response {
+    if matches!(principal, Principal::Bank(_)) {
+        checkpoint.totals.clear();
+        checkpoint.are_totals_withheld = true;
+    }
+    encode_json(&checkpoint)
 }

@@ -182,6 +182,10 @@ async fn checkpoint_and_reconciliation_report_money_in_flight() {
     let report = client.get_reconciliation("sg").await.unwrap();
     assert_eq!((checkpoint.heads["sg"].height, &checkpoint.root), (4, &report.root));
     assert_eq!(checkpoint.totals, report.totals);
+    for number in [None, Some(1)] {
+        let seen = cluster.create_client("bank-1").get_checkpoint("sg", number).await.unwrap();
+        assert_eq!((seen.totals.len(), seen.are_totals_withheld), (0, true));
+    }
     let expected = json!({
         "issued": "10.00", "redeemed": "1.00", "available": "6.00", "held": "3.00", "in_flight": "3.00"
     });
