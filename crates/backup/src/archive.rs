@@ -14,7 +14,7 @@ use zledger_consensus::Entry;
 use zledger_merkle::hash_leaf;
 use zledger_replica::LogPage;
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Genesis, Hash, RegionId};
+use zledger_types::{CertifiedHead, EndorsedMemberSet, Genesis, Hash, RegionId};
 
 const MANIFEST_FILE: &str = "backup.json";
 const VERSION: u8 = 1;
@@ -184,6 +184,10 @@ impl Archive {
 
 pub(crate) fn decode_head(base64: &str) -> Result<CertifiedHead> {
     Ok(CertifiedHead::decode(&BASE64_STANDARD.decode(base64)?)?)
+}
+
+pub(crate) fn decode_member_set(base64: &str) -> Result<EndorsedMemberSet> {
+    Ok(EndorsedMemberSet::decode(&BASE64_STANDARD.decode(base64)?)?)
 }
 
 fn check_heights(entries: &[Entry], first_height: u64) -> Result<()> {

@@ -10,17 +10,19 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use zledger_client::Client;
+use zledger_client::{Client, api};
 use zledger_config::{read_json, write_json};
+use zledger_consensus::Entry;
+use zledger_replica::{create_restore_entry, decode_block};
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Genesis, Hash};
+use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
 
-use crate::archive::decode_head;
-use crate::verify::execute_backup;
-use crate::{Archive, Progress, Verification};
+use crate::archive::{decode_head, decode_member_set};
+use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
+use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
 /// After this, the restored region may have run and failed again.
@@ -28,24 +30,27 @@ const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// A region records a head that it has received within about a second.
 const RECORDING_DELAY: Duration = Duration::from_secs(2);
 
-/// The risks that the operator accepts explicitly.
-#[derive(Clone, Debug, Default)]
+/// The operator, and the risks that it accepts explicitly.
+#[derive(Clone, Debug)]
 pub struct CheckOptions {
+    /// The client's credential.
+    pub operator: CredentialId,
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
     /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
     pub accepts_rollback: bool,
 }
 
-/// How a backup relates to the highest head of its region that one other region has recorded.
+/// How a backup relates to the highest head and the member sets of its region that one other
+/// region has recorded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerFinding {
     /// The backup contains the head at this height, which is 0 if none is recorded.
     Covered(u64),
-    /// The head at this height is above the backup's last block.
+    /// The head or member set at this height is above the backup's last block.
     Behind(u64),
-    /// The backup has another head at this height.
+    /// The backup has another head or member set at this height.
     Diverged(u64),
     /// The region gave no answer, for this reason.
     Unchecked(String),
@@ -82,6 +87,8 @@ pub struct Clearance {
     pub accepts_rollback: bool,
     /// By other region. The operator accepted each one that is not `Covered`.
     pub findings: BTreeMap<String, PeerFinding>,
+    /// What the restored region records before it serves a client.
+    pub credential_changes: CredentialChanges,
 }
 
 impl Clearance {
@@ -101,6 +108,15 @@ impl Clearance {
             "the backup's check expired at {expires_at:.0}; {REMEDY}"
         );
         Ok(clearance)
+    }
+
+    /// Returns the entry that every host appends to `archive`.
+    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
+        let last = archive.read_last_entry()?.context("the backup is empty")?;
+        // Two checks are at least `RECORDING_DELAY` apart.
+        let serial = self.expires_at.as_second() as u32;
+        let requests = self.credential_changes.build_requests(self.header_hash);
+        Ok(create_restore_entry(&last, serial, requests))
     }
 }
 
@@ -128,18 +144,43 @@ pub async fn check_backup(
     }
     require_stopped(client, region, replica_indexes).await?;
     tokio::time::sleep(RECORDING_DELAY).await;
-    let heads = join_all(peers.iter().map(|peer| read_recorded_head(client, peer, region))).await;
-    let heights: Vec<_> = heads.iter().flatten().flatten().map(|it| it.head.height()).collect();
-    let (Verification { height, header_hash, .. }, hashes) =
-        execute_backup(archive, genesis, &heights, report_progress)?;
-    let findings = heads.into_iter().map(|head| compare_head(head, height, &hashes));
+    let records = join_all(peers.iter().map(|peer| PeerRecords::read(client, peer, archive))).await;
+    let answers = || records.iter().flatten();
+    let heights: Vec<_> = answers().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
+    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
+    let Verification { height, header_hash, .. } = backup.verification;
+    let findings = records.iter().map(|records| match records {
+        Ok(records) => records.compare_backup(&backup),
+        Err(error) => PeerFinding::Unchecked(format!("{error:#}")),
+    });
     let findings = peers.into_iter().cloned().zip(findings).collect();
     options.require_accepted(&findings).with_context(|| {
         format!("the backup of {region} at height {height} must not be restored as a whole region")
     })?;
     let expires_at = Timestamp::now() + CLEARANCE_LIFETIME;
     let accepts_rollback = options.accepts_rollback;
-    let clearance = Clearance { height, header_hash, expires_at, accepts_rollback, findings };
+    let credential_changes = CredentialChanges::find_missing(
+        options.operator,
+        &backup.ledger.administration().credentials,
+        &answers().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
+    )?;
+    let clearance = Clearance {
+        height,
+        header_hash,
+        expires_at,
+        accepts_rollback,
+        findings,
+        credential_changes,
+    };
+    let block = decode_block(&clearance.create_entry(archive)?)?;
+    let outcomes = backup.ledger.execute(&block, &mut OpenHolds::default())?.results.outcomes;
+    if let Some(outcome) = outcomes.iter().find(|it| **it != Outcome::Settled) {
+        bail!(
+            "the restored region could not repeat the other regions' changes of credentials in the \
+             name of operator {}: {outcome:?}; use another operator's credential",
+            options.operator
+        );
+    }
     Ok(write_json(&path, &clearance).map(|()| clearance)?)
 }
 
@@ -170,19 +211,41 @@ impl CheckOptions {
     }
 }
 
-fn compare_head(
-    head: Result<Option<CertifiedHead>>,
-    backup_height: u64,
-    hashes: &BTreeMap<u64, Hash>,
-) -> PeerFinding {
-    match head.map(|it| it.map(|CertifiedHead { head, .. }| (head.height(), head.compute_hash()))) {
-        Err(error) => PeerFinding::Unchecked(format!("{error:#}")),
-        Ok(None) => PeerFinding::Covered(0),
-        Ok(Some((height, _))) if height > backup_height => PeerFinding::Behind(height),
-        Ok(Some((height, hash))) if hashes.get(&height) == Some(&hash) => {
-            PeerFinding::Covered(height)
+/// What one other region knows that concerns the backup's region.
+struct PeerRecords {
+    head: Option<Head>,
+    member_sets: Vec<MemberSet>,
+    credentials: Vec<api::Credential>,
+}
+
+impl PeerRecords {
+    async fn read(client: &Client, peer: &str, archive: &Archive) -> Result<Self> {
+        let (heads, sets, credentials) = try_join3(
+            client.list_recorded_heads(peer),
+            client.get_member_sets(peer),
+            client.list_credentials(peer),
+        )
+        .await?;
+        let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
+        let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
+        let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
+        let mut member_sets = sets.collect::<Result<Vec<_>>>()?;
+        member_sets.retain(|set| set.region == archive.region);
+        Ok(Self { head, member_sets, credentials })
+    }
+
+    fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
+        let membership = backup.ledger.get_view().membership;
+        let chain = membership.history.get_chain(membership.region);
+        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
+        let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
+        let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
+        let lost_head = self.head.as_ref().filter(is_lost);
+        match lost_head.map(Head::height).max(lost_set.map(|set| set.height)) {
+            None => PeerFinding::Covered(self.head.as_ref().map_or(0, Head::height)),
+            Some(height) if height > backup.verification.height => PeerFinding::Behind(height),
+            Some(height) => PeerFinding::Diverged(height),
         }
-        Ok(Some((height, _))) => PeerFinding::Diverged(height),
     }
 }
 
@@ -204,16 +267,6 @@ async fn require_stopped(
         ),
     };
     join_all(replica_indexes.map(check_replica)).await.into_iter().collect()
-}
-
-async fn read_recorded_head(
-    client: &Client,
-    peer: &str,
-    region: &str,
-) -> Result<Option<CertifiedHead>> {
-    let heads = client.list_recorded_heads(peer).await?;
-    let head = heads.iter().find(|head| head.region.as_str() == region);
-    head.map(|head| decode_head(&head.head)).transpose()
 }
 
 fn get_clearance_path(archive: &Archive) -> PathBuf {

@@ -11,12 +11,14 @@
 mod archive;
 mod check;
 mod copy;
+mod credentials;
 mod restore;
 mod verify;
 
 pub use archive::{Archive, Manifest};
 pub use check::{CheckOptions, Clearance, PeerFinding, check_backup};
 pub use copy::{copy_from_cluster, copy_from_disk};
+pub use credentials::CredentialChanges;
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 pub use verify::{Verification, verify_backup};
 

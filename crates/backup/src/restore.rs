@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_config::{Access, create_directory};
-use zledger_replica::{RestoreScope, restore_directory};
+use zledger_replica::{RestoreScope, is_restore_entry, restore_directory};
 use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions};
 use zledger_types::{Genesis, Signer};
 
@@ -62,11 +62,13 @@ pub fn restore_backup(
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
     let verification = verify_backup(archive, genesis, report_progress)?;
-    if scope == RestoreScope::Region
-        && !Clearance::load(archive, &verification)?.accepts_rollback
-        && !is_empty
-    {
-        require_no_later_blocks(archive, &disk, data_directory)?;
+    let mut restore_entry = None;
+    if scope == RestoreScope::Region {
+        let clearance = Clearance::load(archive, &verification)?;
+        if !clearance.accepts_rollback && !is_empty {
+            require_no_later_blocks(archive, &disk, data_directory)?;
+        }
+        restore_entry = Some(clearance.create_entry(archive)?);
     }
     let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
     if !is_empty {
@@ -76,6 +78,7 @@ pub fn restore_backup(
         fs::remove_file(marker_path).with_context(|| format!("cannot remove {marker_path:?}"))?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
+    let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
     restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     Ok(RestoreReport { verification, previous_directory })
@@ -92,6 +95,8 @@ fn require_no_later_blocks(
     let log = Log::open(disk.clone(), LogOptions::default());
     match log.and_then(|(_, log)| find_later_end(&log, &last)) {
         Ok(None) => Ok(()),
+        // The directory was restored from this backup, and no leader has written to it since.
+        Ok(Some(end)) if is_restore_entry(&end, &last) => Ok(()),
         Ok(Some(end)) => bail!(
             "the log in {data_directory:?} ends at height {} of term {}, after the backup's height \
              {} of term {}. Start no replica: extend the backup with `zledger backup create \

@@ -33,22 +33,30 @@ pub struct Verification {
     pub account_count: usize,
 }
 
-/// Verifies every block of `archive` against the trust root.
+/// Verifies every block of `archive` against the trust root. A key that a member set in `genesis`
+/// has retired is not valid for later blocks, even if the backup lacks that set.
 pub fn verify_backup(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     report_progress: Progress<'_>,
 ) -> Result<Verification> {
-    Ok(execute_backup(archive, genesis, &[], report_progress)?.0)
+    Ok(execute_backup(archive, genesis, &[], report_progress)?.verification)
 }
 
-/// Like [`verify_backup`]. Also returns the hash of the head at each of `heights` that has one.
+pub(crate) struct ExecutedBackup {
+    pub verification: Verification,
+    /// The hash of the head at each of the selected heights that has one.
+    pub head_hashes: BTreeMap<u64, Hash>,
+    pub ledger: Ledger,
+}
+
+/// Like [`verify_backup`], and keeps the heads at `heights`.
 pub(crate) fn execute_backup(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     heights: &[u64],
     report_progress: Progress<'_>,
-) -> Result<(Verification, BTreeMap<u64, Hash>)> {
+) -> Result<ExecutedBackup> {
     let (manifest, region) = (&archive.manifest, archive.region);
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
@@ -73,10 +81,11 @@ pub(crate) fn execute_backup(
         report_progress(ledger.height(), manifest.height);
     }
     let certified = matcher.highest.context("no signed head covers any block of the backup")?;
-    let history = ledger.get_view().membership.history.clone();
-    certified
-        .verify(&genesis.with_member_history(history))
-        .context("the backup is not signed by the trust root's replicas")?;
+    let known = Genesis::clone(genesis);
+    for endorsed in ledger.get_view().membership.history.list_endorsed() {
+        known.add_member_set(endorsed).context("the backup contradicts a known member set")?;
+    }
+    certified.verify(&known).context("the backup is not signed by the trust root's replicas")?;
     let final_height = final_head.map_or(0, |certified| certified.head.height());
     ensure!(final_height <= matcher.matched_height, "the backup ends before its manifest's head");
     let verification = Verification {
@@ -86,7 +95,7 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-    Ok((verification, selected))
+    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
 }
 
 #[derive(Default)]
@@ -123,7 +132,7 @@ impl HeadMatcher {
 
 /// The parcels that execution can still read: for each region, the index of the first, and the list.
 #[derive(Default)]
-struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
+pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
 
 impl OpenHolds {
     fn discard_resolved(&mut self, first_unresolved: &[u64]) {

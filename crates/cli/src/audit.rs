@@ -116,14 +116,19 @@ struct TrustOptions {
 impl TrustOptions {
     /// Also adds the member sets in `found_paths`.
     fn load_genesis(&self, found_paths: &[PathBuf]) -> Result<Genesis> {
-        let genesis = load_trust_root(&self.trust_root)?;
-        for path in self.member_sets.iter().chain(found_paths) {
-            let document: MemberSets = zledger_config::read_json(path)?;
-            zledger_audit::add_member_sets(&genesis, &document.sets)
-                .with_context(|| format!("the member sets in {} are invalid", path.display()))?;
-        }
-        Ok(genesis)
+        load_genesis(&self.trust_root, &[&self.member_sets, found_paths].concat())
     }
+}
+
+/// Reads `trust_root`, and adds the saved replies of `GET /v1/member-sets` in `member_set_paths`.
+pub fn load_genesis(trust_root: &Path, member_set_paths: &[PathBuf]) -> Result<Genesis> {
+    let genesis = load_trust_root(trust_root)?;
+    for path in member_set_paths {
+        let document: MemberSets = zledger_config::read_json(path)?;
+        zledger_audit::add_member_sets(&genesis, &document.sets)
+            .with_context(|| format!("the member sets in {} are invalid", path.display()))?;
+    }
+    Ok(genesis)
 }
 
 /// Runs `zledger audit`.

@@ -119,6 +119,17 @@ impl Message {
         }
     }
 
+    /// Returns what a member that must not count toward a quorum sends instead, if anything. It asks
+    /// for no vote and grants none, and acknowledges only entries up to its `commit_index`.
+    pub fn remove_promises(mut self, commit_index: u64) -> Option<Self> {
+        match &mut self.body {
+            Body::VoteRequest { .. } | Body::VoteReply { is_granted: true, .. } => return None,
+            Body::AppendAccepted { index } => *index = commit_index.min(*index),
+            _ => {}
+        }
+        Some(self)
+    }
+
     /// Checks the invariants that raft-rs asserts and that do not depend on the recipient's state.
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_body_valid = match &self.body {

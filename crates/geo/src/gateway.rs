@@ -16,6 +16,7 @@ use crate::members::MemberExchange;
 use crate::message::{Content, Epoch, Message};
 use crate::output::Outputs;
 use crate::peer::Peer;
+use crate::rollback::RollbackDetector;
 use crate::routing::Router;
 use crate::{GatewayOutput, GatewayStore};
 
@@ -33,12 +34,15 @@ pub struct GatewayConfig {
     pub settings: LinkSettings,
     /// Seeds the global election timeouts.
     pub seed: u64,
+    /// The height of the first block after the region's last restore from a backup, or 0.
+    pub restore_height: u64,
 }
 
 /// A region's interface to the other regions, for one term of one regional leader.
 ///
 /// The driver calls [`poll_output`](Self::poll_output) after each batch of inputs.
 pub struct Gateway<S: GatewayStore> {
+    genesis: Arc<Genesis>,
     region: RegionId,
     store: S,
     view: Arc<RegionView>,
@@ -47,6 +51,7 @@ pub struct Gateway<S: GatewayStore> {
     peers: BTreeMap<RegionId, Peer>,
     heads: HeadReceiver,
     members: MemberExchange,
+    rollback: RollbackDetector,
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
@@ -62,7 +67,7 @@ impl<S: GatewayStore> Gateway<S> {
         view: Arc<RegionView>,
         now: Now,
     ) -> io::Result<Self> {
-        let GatewayConfig { genesis, signer, settings, seed } = config;
+        let GatewayConfig { genesis, signer, settings, seed, restore_height } = config;
         let region = signer.region;
         let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
@@ -73,9 +78,17 @@ impl<S: GatewayStore> Gateway<S> {
             cut: Cut::new(genesis.regions().len()),
             peers: peers.collect(),
             heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
-            global: GlobalMember::new(region, incarnation, store.clone(), view.clone())?,
+            global: GlobalMember::new(
+                region,
+                incarnation,
+                restore_height,
+                store.clone(),
+                view.clone(),
+            )?,
             members: MemberExchange::new(genesis.clone(), region),
-            router: Router::new(genesis, signer),
+            rollback: RollbackDetector::default(),
+            router: Router::new(genesis.clone(), signer),
+            genesis,
             outputs: Outputs::default(),
             monotonic_us: now.monotonic_us,
             store,
@@ -89,6 +102,7 @@ impl<S: GatewayStore> Gateway<S> {
         if !Arc::ptr_eq(&self.view.membership, &view.membership) {
             self.members.handle_membership(&view.membership, &mut self.heads, &mut self.outputs);
         }
+        self.heads.alarms.adopt_recorded(&view);
         self.view = view;
     }
 
@@ -111,7 +125,17 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
             peer.open_session(now);
-            self.heads.open_session(region);
+            self.heads.open_session(region, false);
+            self.members.open_session(region);
+        }
+    }
+
+    /// Like [`Self::handle_connected`], for a replica that `region` has removed. It leads again if
+    /// the region was rolled back, so its session carries the evidence of that, and nothing else.
+    pub fn handle_retired_connected(&mut self, region: RegionId) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.open_retired_session();
+            self.heads.open_session(region, true);
             self.members.open_session(region);
         }
     }
@@ -128,19 +152,20 @@ impl<S: GatewayStore> Gateway<S> {
     /// Reports a measurement of the direct link to `region`.
     pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
         let now = self.advance_clock(now);
-        if let Some(peer) = self.peers.get_mut(&region) {
+        if let Some(peer) = self.peers.get_mut(&region).filter(|it| !it.has_retired_session()) {
             peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
         }
     }
 
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm and the member sets that
-    /// verify one.
+    /// and so is every message of a stopped region, other than an alarm, an admission and the
+    /// member sets that verify those.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };
         match Message::decode(&payload) {
             Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
+            Ok(Message::RollbackAdmission(it)) => self.heads.alarms.handle_admission(it),
             Ok(Message::MemberCursors(cursors)) => {
                 self.members.handle_cursors(from, &cursors, &mut self.outputs);
             }
@@ -148,7 +173,8 @@ impl<S: GatewayStore> Gateway<S> {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
             _ if self.heads.alarms.is_stopped(from) => {}
-            Ok(Message::Status(_) | Message::Head(_))
+            Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
+            Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
                 if !self.members.is_synchronized(from, &self.heads) => {}
             Ok(Message::Status(status)) => {
                 if let Some(advertisement) = peer.handle_status(now, status) {
@@ -158,6 +184,11 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::Head(update)) => {
                 if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
                     peer.handle_proven_head(&certified);
+                }
+            }
+            Ok(Message::KnownHead(certified)) => {
+                if self.heads.verify_own_head(&certified) {
+                    self.rollback.handle_own_height(certified.head.height(), &self.view);
                 }
             }
             Ok(Message::Consistency(proof)) => self.heads.handle_proof(from, &proof),
@@ -200,7 +231,9 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
         let now = self.advance_clock(now);
         self.members.poll_cursors(now, &mut self.outputs);
-        self.members.poll_lost_set(now, &self.view, &mut self.heads);
+        if !self.heads.alarms.is_stopped(self.region) {
+            self.rollback.poll_alarm(now, &self.genesis, &self.view, &mut self.outputs);
+        }
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
             peer.poll_commands(now, view, cut, store, heads, outputs)?;
@@ -209,6 +242,11 @@ impl<S: GatewayStore> Gateway<S> {
             }
             let is_verified = heads.is_session_verified(id);
             router.set_verified(id, is_verified);
+            if peer.has_session()
+                && let Some(certified) = heads.poll_known_head(now, id)
+            {
+                outputs.send(id, Lane::Control, &Message::KnownHead(certified));
+            }
             peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
             peer.poll_heads(now, cut, store, outputs)?;
             if is_verified {
@@ -220,7 +258,14 @@ impl<S: GatewayStore> Gateway<S> {
         }
         heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
         heads.poll_records(now, outputs);
+        heads.alarms.poll_output(now, &router.signer, outputs);
         Ok(outputs.take_all())
+    }
+
+    /// Returns whether a peer has shown a head or a member set of this region that its chain lacks.
+    /// The region was then rolled back, unless this leader is deposed.
+    pub fn has_lost_history(&self) -> bool {
+        self.rollback.has_lost_history()
     }
 
     /// Returns the recent median round trip to `region`, or `None` if the link is silent.

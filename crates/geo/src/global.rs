@@ -5,6 +5,9 @@
 //! member. A deposed regional leader cannot commit a write, and so can neither vote nor
 //! acknowledge an entry.
 //!
+//! A region that is restored from a backup is the exception: it has forgotten votes and entries. It
+//! [abstains](GlobalMember::must_abstain) until the others have made up for that.
+//!
 //! The global leader proposes its own newest head with the foreign heads recorded at that seal.
 //! Heads already travel with their dependencies, so no region needs to report to it.
 
@@ -65,6 +68,10 @@ enum Refusal {
 pub(crate) struct GlobalMember<S: GatewayStore> {
     region: RegionId,
     seed: u64,
+    /// See [`GatewayConfig::restore_height`](crate::GatewayConfig::restore_height).
+    restore_height: u64,
+    /// The result of [`Self::must_abstain`] at the last poll.
+    is_abstaining: bool,
     consensus: Consensus<GlobalLog<S>>,
     log: GlobalLog<S>,
     /// The view's `write_count` before this member's first write.
@@ -81,7 +88,13 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
 }
 
 impl<S: GatewayStore> GlobalMember<S> {
-    pub fn new(region: RegionId, seed: u64, store: S, view: Arc<RegionView>) -> io::Result<Self> {
+    pub fn new(
+        region: RegionId,
+        seed: u64,
+        restore_height: u64,
+        store: S,
+        view: Arc<RegionView>,
+    ) -> io::Result<Self> {
         let config = Config {
             member: region.0,
             member_count: view.peers.len() as u8,
@@ -110,6 +123,8 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(Self {
             region,
             seed,
+            restore_height,
+            is_abstaining: false,
             consensus: Consensus::new(config, recovered, log.clone())?,
             log,
             initial_write_count: write_count,
@@ -156,6 +171,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         if let Some(base) = self.pending_base {
             return self.fill_log(base, outputs);
         }
+        let must_abstain = self.must_abstain(heads);
+        if std::mem::replace(&mut self.is_abstaining, must_abstain) != must_abstain {
+            tracing::info!(must_abstain, "the restored region's part in the global vote changed");
+        }
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -169,6 +188,23 @@ impl<S: GatewayStore> GlobalMember<S> {
             outputs.propose_control(Control::CommitGlobalLog(commit_index));
         }
         Ok(())
+    }
+
+    /// Returns whether this region must not count toward any majority.
+    ///
+    /// That lasts from a restore until a checkpoint has a head from after it. The others committed
+    /// that entry without this region, and later than all that it forgot. So its log again has every
+    /// entry that it acknowledged, and a candidate with a forgotten vote can no longer win.
+    ///
+    /// If the other regions that are not stopped are no majority, every majority includes all of
+    /// them. They remember, so this region may vote.
+    fn must_abstain(&self, heads: &HeadReceiver) -> bool {
+        let view = self.log.get_view();
+        let checkpoint = view.global.latest_checkpoint.as_ref();
+        let regions = (0..view.peers.len() as u8).map(RegionId);
+        let others = regions.filter(|&it| it != self.region && !heads.alarms.is_stopped(it));
+        checkpoint.map_or(0, |it| it.cut.get_height(self.region)) < self.restore_height
+            && 2 * others.count() > view.peers.len()
     }
 
     fn process_inbox(
@@ -222,7 +258,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         let view = self.log.get_view();
         let number = view.global.get_checkpoint_number();
         if number >= base.number {
-            *self = Self::new(self.region, self.seed, self.log.store.clone(), view)?;
+            *self = Self::new(
+                self.region,
+                self.seed,
+                self.restore_height,
+                self.log.store.clone(),
+                view,
+            )?;
         } else if number >= self.commit_index {
             let (term, count) = (base.term, MAX_FILL_COUNT.min(base.number - number));
             let entries = vec![GlobalEntry { term, proposal: None }; count as usize];
@@ -316,8 +358,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         let output = self.consensus.poll_output()?;
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
-            let summary =
-                LogSummary::new(&self.log.get_view().global, &self.consensus.get_status());
+            let status = self.consensus.get_status();
+            let message = match self.is_abstaining {
+                true => message.remove_promises(status.commit_index),
+                false => Some(message),
+            };
+            let Some(message) = message else { continue };
+            let summary = LogSummary::new(&self.log.get_view().global, &status);
             let content = Content::Consensus(summary, message);
             router.send(RegionId(member), Lane::Control, content, outputs);
         }

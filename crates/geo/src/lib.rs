@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `peer` | The session with one region's leader, and the status that drives it |
 //! | `heads` | Sends, verifies and records certified heads, and detects forks |
+//! | `rollback` | Detects that this region has lost history |
 //! | `stream` | Moves ranges of holds and outcomes under a window |
 //! | `amounts` | Compares parcels and heads with the channel totals |
 //! | `link` | Decides when holds wait in the outbox |
@@ -32,6 +33,7 @@ mod message;
 mod output;
 mod peer;
 mod restart_limiter;
+mod rollback;
 mod routing;
 mod store;
 mod stream;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
     Alarm, AlarmKind, AlarmProof, Control, EndorsedMemberSet, Genesis, Hash, Lane, MemberHistory,
-    MemberSet, MemberSetError, Membership, Now, RegionId, RegionView,
+    MemberSetError, Membership, Now, RegionId,
 };
 
 use crate::heads::HeadReceiver;
@@ -19,9 +19,6 @@ use crate::output::Outputs;
 const CURSOR_INTERVAL_MS: u64 = 1000;
 /// The most sets of one region that one cursor is answered with: about 200 kB.
 const MAX_SETS_PER_CURSOR: usize = 256;
-/// A region that has lost one of its own sets waits this long before its alarm ends its sessions, so
-/// that its heads can give the peers evidence.
-const LOST_SET_DELAY_MS: u64 = 10_000;
 
 /// The latest set that a region knows of one chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,14 +45,12 @@ pub(crate) struct MemberExchange {
     region: RegionId,
     /// Indexed by region.
     sessions: Vec<Option<Session>>,
-    /// When the alarm about a set that this region's chain has lost is due.
-    lost_set_alarm_ms: Option<u64>,
 }
 
 impl MemberExchange {
     pub fn new(genesis: Arc<Genesis>, region: RegionId) -> Self {
         let sessions = vec![None; genesis.regions().len()];
-        Self { genesis, region, sessions, lost_set_alarm_ms: None }
+        Self { genesis, region, sessions }
     }
 
     pub fn open_session(&mut self, peer: RegionId) {
@@ -148,23 +143,6 @@ impl MemberExchange {
                 let cursors =
                     latest.map(|set| MemberCursor { number: set.number, link: set.compute_link() });
                 outputs.send(peer, Lane::Control, &Message::MemberCursors(cursors.collect()));
-            }
-        }
-    }
-
-    /// Raises an alarm if this region endorsed a set at a height where its chain has none. The peers
-    /// cannot prove that rollback if they have no head from the lost blocks, or if the replicas have
-    /// erased the keys that the chain lists, and so sign no head.
-    pub fn poll_lost_set(&mut self, now: Now, view: &RegionView, heads: &mut HeadReceiver) {
-        let Membership { region, history, pending } = &*view.membership;
-        let known = self.genesis.get_member_history();
-        let unrecorded = known.get_chain(*region).get(history.get_chain(*region).len());
-        let is_lost = |set: &MemberSet| set.height <= view.height && pending.as_ref() != Some(set);
-        if unrecorded.is_some_and(|endorsed| is_lost(&endorsed.set)) {
-            let now_ms = now.monotonic_ms();
-            if now_ms >= *self.lost_set_alarm_ms.get_or_insert(now_ms + LOST_SET_DELAY_MS) {
-                let (region, kind) = (*region, AlarmKind::Rollback);
-                heads.alarms.raise_alarm(Alarm { region, kind, evidence: Vec::new(), proof: None });
             }
         }
     }

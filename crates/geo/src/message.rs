@@ -11,6 +11,7 @@ use zledger_types::{
 };
 
 use crate::members::MemberCursor;
+use crate::rollback::RollbackAdmission;
 
 /// Names one pass of a sender over a sequence. The receiver changes it to make the sender restart
 /// from the reported cursor. Data echoes it, so that one gap causes one restart.
@@ -45,6 +46,10 @@ pub(crate) enum Message {
     MemberCursors(Vec<MemberCursor>),
     /// A member set of any region.
     MemberSet(Arc<EndorsedMemberSet>),
+    /// The highest head of the recipient that the sender knows.
+    KnownHead(Arc<CertifiedHead>),
+    /// The admission of any region.
+    RollbackAdmission(RollbackAdmission),
 }
 
 impl Format for Message {
@@ -63,6 +68,7 @@ impl Format for Message {
             | Self::Alarm(_)
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
+            Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
         }
     }
 }

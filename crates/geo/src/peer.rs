@@ -55,6 +55,8 @@ struct Session {
     /// For outgoing holds, incoming holds and outgoing heads.
     lag_detectors: [LagDetector; 3],
     is_lagging: bool,
+    /// Whether the peer is a removed replica, which only gets statuses.
+    is_retired: bool,
 }
 
 struct Senders {
@@ -96,6 +98,19 @@ impl Peer {
         self.holds.open_session();
         self.outcomes.open_session();
         self.link.handle_connected(now);
+    }
+
+    /// The statuses make a rolled-back region send its heads. The link stays silent.
+    pub fn open_retired_session(&mut self) {
+        self.session = Some(Session { is_retired: true, ..Session::default() });
+    }
+
+    pub fn has_session(&self) -> bool {
+        self.session.is_some()
+    }
+
+    pub fn has_retired_session(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_retired)
     }
 
     pub fn close_session(&mut self) {

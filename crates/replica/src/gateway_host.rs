@@ -21,6 +21,7 @@ use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
 use crate::node::Leadership;
+use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, MirrorInput, NodeInput, PeerMessage, Ports, WanCommand};
 
@@ -45,6 +46,8 @@ pub enum GatewayInput {
 pub enum WanInput {
     /// A new session began. Messages of earlier ones may have been lost.
     Connected,
+    /// The same, with a replica that its region has removed.
+    RetiredConnected,
     /// The session ended.
     Disconnected,
     /// A message arrived.
@@ -139,7 +142,9 @@ impl GatewayHost {
         match (&mut self.gateway, self.leadership) {
             (Some(gateway), _) => gateway.handle_view(view),
             (None, Some(leadership)) if view.height >= leadership.start_height => {
+                let log = &self.context.history.log;
                 let config = GatewayConfig {
+                    restore_height: find_restore_height(log, leadership, &view)?,
                     genesis: self.context.genesis.clone(),
                     signer: self.context.signer.clone(),
                     settings: self.context.settings.link,
@@ -225,6 +230,7 @@ impl GatewayHost {
         let Some(gateway) = &mut self.gateway else { return };
         match input {
             WanInput::Connected => gateway.handle_connected(now, region),
+            WanInput::RetiredConnected => gateway.handle_retired_connected(region),
             WanInput::Disconnected => gateway.handle_disconnected(region),
             WanInput::Message(payload) => gateway.handle_message(now, region, payload),
             WanInput::ProbeReply(round_trip) => gateway.handle_probe_reply(now, region, round_trip),

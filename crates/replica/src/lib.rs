@@ -57,7 +57,9 @@ pub use message::PeerMessage;
 pub use mirror_host::{MirrorHost, MirrorInput};
 pub use node::{Node, NodeInput};
 pub use replica::{Replica, ReplicaConfig};
-pub use restore::{LogPage, RestoreScope, restore_directory};
+pub use restore::{
+    LogPage, RestoreScope, create_restore_entry, is_restore_entry, restore_directory,
+};
 pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;

@@ -58,6 +58,7 @@ pub(crate) fn start(
     Ok(Wan::start(wan_config, move |event| {
         let (region, input) = match event {
             WanEvent::Connected { region } => (region, WanInput::Connected),
+            WanEvent::RetiredConnected { region } => (region, WanInput::RetiredConnected),
             WanEvent::Disconnected { region } => (region, WanInput::Disconnected),
             WanEvent::Message { region, payload, .. } => (region, WanInput::Message(payload)),
             WanEvent::ProbeReply { region, round_trip } => {

@@ -33,6 +33,18 @@ pub struct RegionView {
 }
 
 impl RegionView {
+    /// Returns the highest head of each other region in the recorded heads and in the global log.
+    /// A global leader proposes its own head before the others have recorded it.
+    pub fn collect_known_heads(&self) -> Cut {
+        let GlobalState { latest_checkpoint, uncommitted, .. } = &self.global;
+        let proposals = uncommitted.iter().filter_map(|entry| entry.proposal.as_ref());
+        let cuts = latest_checkpoint.iter().map(|it| &it.cut).chain(proposals.map(|it| &it.cut));
+        let mut known = self.foreign_heads.clone();
+        let heads = cuts.flat_map(Cut::iter).filter(|it| it.head.region != self.membership.region);
+        heads.for_each(|certified| known.raise_head(certified));
+        known
+    }
+
     /// Returns whether any link is replaying the backlog of an outage.
     pub fn is_reconciling(&self) -> bool {
         self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)

@@ -64,7 +64,7 @@ pub struct PeerReplica {
 pub struct RegionDirectory {
     /// The replicas to dial, by index. Any other may dial in, since it may be new.
     pub replicas: BTreeMap<u8, PeerReplica>,
-    /// The indexes whose certificates are refused.
+    /// The indexes that get only a [restricted session](crate::WanEvent::RetiredConnected).
     pub retired: BTreeSet<u8>,
 }
 

@@ -102,7 +102,6 @@ fn verify_identity(
         match identify_connection(peer, connection) {
             Some((region, replica))
                 if region == peer.region
-                    && !peer.directory.borrow().retired.contains(&replica)
                     && expected_replica.is_none_or(|expected| expected == replica) =>
             {
                 expected_replica = Some(replica);
@@ -110,7 +109,7 @@ fn verify_identity(
             actual => {
                 let expected = match expected_replica {
                     Some(replica) => format!("replica {replica} of region {}", peer.region),
-                    None => format!("a current replica of region {}", peer.region),
+                    None => format!("a replica of region {}", peer.region),
                 };
                 return Err(SessionError::Identity { actual, expected });
             }

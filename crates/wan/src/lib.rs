@@ -54,6 +54,12 @@ pub enum WanEvent {
         /// The remote region.
         region: u8,
     },
+    /// Like `Connected`, with a retired replica, which leads again if its region was rolled back.
+    /// Only [`Lane::Control`] is sent to it, and a session with any other replica replaces it.
+    RetiredConnected {
+        /// The remote region.
+        region: u8,
+    },
     /// The session ended: it was silent for 3 s, closed by either end, or replaced.
     Disconnected {
         /// The remote region.
@@ -164,7 +170,7 @@ impl Wan {
         self.set_activation(None);
     }
 
-    /// Replaces the replicas of `region`. A session with a retired one ends.
+    /// Replaces the replicas of `region`. A session ends when its replica is retired.
     pub fn set_directory(&self, region: u8, directory: RegionDirectory) {
         if let Some(current) = self.directories.get(&region) {
             current.send_replace(directory);

@@ -39,6 +39,8 @@ const DIALLED_WINDOW: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 struct SharedState {
     session: Option<SessionHandle>,
+    /// See [`Link::is_peer_retired`].
+    is_peer_retired: bool,
     session_count: u64,
     last_incoming_attempt: Option<Instant>,
 }
@@ -49,8 +51,10 @@ pub(crate) struct LinkHandle(Arc<Mutex<SharedState>>);
 
 impl LinkHandle {
     pub fn send(&self, lane: Lane, version: u8, payload: Bytes) {
-        if let Some(session) = &mut self.0.lock().session
+        let SharedState { session, is_peer_retired, .. } = &mut *self.0.lock();
+        if let Some(session) = session
             && version <= session.version
+            && (lane == Lane::Control || !*is_peer_retired)
         {
             session.send(lane, payload);
         }
@@ -58,7 +62,8 @@ impl LinkHandle {
 
     pub fn get_statistics(&self, region: u8) -> LinkStatistics {
         let state = self.0.lock();
-        let session = state.session.as_ref().map(SessionHandle::get_statistics);
+        let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
+        let session = session.map(SessionHandle::get_statistics);
         let is_dialled =
             state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
         LinkStatistics { region, session_count: state.session_count, is_dialled, session }
@@ -71,6 +76,8 @@ pub(crate) struct Link {
     on_event: EventHandler,
     incoming: mpsc::Receiver<IncomingAttempt>,
     session: Option<Session>,
+    /// Whether `session` began with a retired replica. The link keeps dialling the others then.
+    is_peer_retired: bool,
     dialled_attempts: JoinSet<Result<Candidate, SessionError>>,
     accepted_attempts: JoinSet<Result<Candidate, SessionError>>,
     /// See [`Hello::epoch`].
@@ -94,6 +101,7 @@ impl Link {
             on_event,
             incoming,
             session: None,
+            is_peer_retired: false,
             dialled_attempts: JoinSet::new(),
             accepted_attempts: JoinSet::new(),
             epoch: rand::random(),
@@ -125,15 +133,18 @@ impl Link {
         dial_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut directory = self.peer.directory.subscribe();
         loop {
-            // Also covers an attempt that was verified before its replica was retired.
             let is_retired = |replica| directory.borrow().retired.contains(&replica);
-            if self.session.is_some() && self.last_leader.is_some_and(is_retired) {
+            if self.get_current_peer().is_some() && self.last_leader.is_some_and(is_retired) {
                 self.reset_link(&SessionError::Replaced);
             }
-            let has_session = self.session.is_some();
+            let has_session = self.get_current_peer().is_some();
             let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
             tokio::select! {
-                Some(error) = session => self.reset_link(&error),
+                Some(error) = session => match self.is_peer_retired {
+                    // It must not be able to abort the attempts of the other replicas.
+                    true => self.end_session(&error),
+                    false => self.reset_link(&error),
+                },
                 _ = directory.changed() => {}
                 due = dial_timer.tick(), if !has_session => {
                     // The first tick after a session is late because it was not polled.
@@ -188,15 +199,32 @@ impl Link {
         async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
     }
 
+    /// Returns the hello of the session's peer, unless that replica is retired.
+    fn get_current_peer(&self) -> Option<Hello> {
+        self.session.as_ref().filter(|_| !self.is_peer_retired).map(|session| session.remote)
+    }
+
+    fn is_retired(&self, candidate: &Candidate) -> bool {
+        self.peer.directory.borrow().retired.contains(&candidate.connections.remote_replica)
+    }
+
+    /// A retired replica competes only with other retired ones, whatever its term.
+    fn is_preferred(&self, term: u64, candidate: &Candidate) -> bool {
+        match (self.is_retired(candidate), self.get_current_peer()) {
+            (true, Some(_)) => false,
+            (true, None) => candidate.is_preferred(term, self.session.as_ref().map(|it| it.remote)),
+            (false, current) => candidate.is_preferred(term, current),
+        }
+    }
+
     fn create_hello(&self, term: u64) -> Hello {
-        let minimum_term = self.session.as_ref().map_or(0, |session| session.remote.term);
+        let minimum_term = self.get_current_peer().map_or(0, |remote| remote.term);
         Hello { term, epoch: self.epoch, minimum_term }
     }
 
     fn finish_attempt(&mut self, term: u64, result: Result<Candidate, SessionError>) {
-        let current = self.session.as_ref().map(|session| session.remote);
         match result {
-            Ok(candidate) if candidate.is_preferred(term, current) => {
+            Ok(candidate) if self.is_preferred(term, &candidate) => {
                 self.end_session(&SessionError::Replaced);
                 self.begin_session(term, candidate);
             }
@@ -211,18 +239,31 @@ impl Link {
     fn begin_session(&mut self, term: u64, candidate: Candidate) {
         let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
         let local_replica = self.peer.local_replica;
-        tracing::info!(region, remote_replica, local_replica, term, "WAN session began");
+        let is_retired = self.is_retired(&candidate);
+        tracing::info!(
+            region,
+            remote_replica,
+            is_retired,
+            local_replica,
+            term,
+            "WAN session began"
+        );
         let (session, handle) = Session::start(&self.peer, self.create_hello(term), candidate);
-        self.session = Some(session);
-        self.dialled_attempts = JoinSet::new();
-        self.last_leader = Some(remote_replica);
+        (self.session, self.is_peer_retired) = (Some(session), is_retired);
+        if !is_retired {
+            self.dialled_attempts = JoinSet::new();
+            self.last_leader = Some(remote_replica);
+        }
         self.has_logged_failure = false;
         {
             let mut state = self.handle.0.lock();
-            state.session = Some(handle);
+            (state.session, state.is_peer_retired) = (Some(handle), is_retired);
             state.session_count += 1;
         }
-        (self.on_event)(WanEvent::Connected { region });
+        (self.on_event)(match is_retired {
+            true => WanEvent::RetiredConnected { region },
+            false => WanEvent::Connected { region },
+        });
     }
 
     fn end_session(&mut self, reason: &SessionError) {

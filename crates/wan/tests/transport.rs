@@ -289,7 +289,31 @@ async fn unknown_replica_may_dial_in_until_it_is_retired() {
     assert_eq!(leader.receive_event().await, WanEvent::Connected { region: 1 });
     leader.wan.set_directory(1, RegionDirectory { retired: [1].into(), ..Default::default() });
     assert_eq!(leader.receive_event().await, WanEvent::Disconnected { region: 1 });
-    expect_no_event(&mut leader).await;
+    assert_eq!(leader.receive_event().await, WanEvent::RetiredConnected { region: 1 });
+}
+
+#[tokio::test]
+async fn retired_replica_gets_only_the_control_lane_and_yields_to_any_other() {
+    for (region, peer) in [(0, 1), (1, 0)] {
+        let network = create_network();
+        let mut leader = Leader::start(network.create_config((region, 1)), 1);
+        leader
+            .wan
+            .set_directory(peer, RegionDirectory { retired: [1].into(), ..Default::default() });
+        let mut retired = Leader::start(network.create_config((peer, 1)), 9);
+        assert_eq!(leader.receive_event().await, WanEvent::RetiredConnected { region: peer });
+        retired.expect_connected().await;
+        leader.send(Lane::Bulk, "payments");
+        leader.send(Lane::Control, "status");
+        let expected = WanEvent::Message { region, lane: Lane::Control, payload: "status".into() };
+        assert_eq!(retired.receive_event().await, expected);
+        expect_no_event(&mut retired).await;
+
+        let _current = Leader::start(network.create_config((peer, 0)), 1);
+        assert_eq!(leader.receive_event().await, WanEvent::Disconnected { region: peer });
+        leader.expect_connected().await;
+        expect_no_event(&mut leader).await;
+    }
 }
 
 #[tokio::test]

@@ -8,14 +8,15 @@ use clap::{Args, Subcommand, value_parser};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use zledger_backup::{
-    Archive, CheckOptions, Progress, RestoreOptions, Verification, check_backup, copy_from_cluster,
-    copy_from_disk, restore_backup, verify_backup,
+    Archive, CheckOptions, CredentialChanges, Progress, RestoreOptions, Verification, check_backup,
+    copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
 };
-use zledger_config::{ServerConfig, load_trust_root};
+use zledger_config::{ServerConfig, load_trust_root, read_client_identity};
 use zledger_server::RestoreScope;
 
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
+use crate::audit::load_genesis;
 
 /// The arguments of `zledger backup`.
 #[derive(Args)]
@@ -49,6 +50,9 @@ enum Command {
         /// The ledger's trust-root.json
         #[arg(long, value_name = "FILE")]
         trust_root: PathBuf,
+        /// A saved reply of GET /v1/member-sets, whose retired keys are then refused
+        #[arg(long, value_name = "FILE")]
+        member_sets: Vec<PathBuf>,
     },
     /// Compare the backup of a stopped region with what the other regions have seen of it
     Check {
@@ -98,15 +102,14 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
             let region = region.context("--region is missing")?;
             create_online(&options, &directory, &region, u64::from(mib_per_second) << 20, progress)?
         }
-        Command::Verify { directory, trust_root } => {
-            let genesis = Arc::new(load_trust_root(&trust_root)?);
+        Command::Verify { directory, trust_root, member_sets } => {
+            let genesis = Arc::new(load_genesis(&trust_root, &member_sets)?);
             let verification =
                 verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
             (json!(verification), format!("verified {}", format_verification(&verification)))
         }
         Command::Check { directory, skipped_regions, accept_rollback } => {
-            let risks = CheckOptions { skipped_regions, accepts_rollback: accept_rollback };
-            check(&options, &directory, &risks, progress)?
+            check(&options, &directory, skipped_regions, accept_rollback, progress)?
         }
         Command::Restore { directory, config, whole_region, move_aside } => {
             let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
@@ -145,26 +148,33 @@ fn create_online(
 fn check(
     options: &Options,
     directory: &Path,
-    risks: &CheckOptions,
+    skipped_regions: Vec<String>,
+    accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let session = options.open_session("operator")?;
     let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
     let archive = Archive::open(directory, &genesis)?;
     let replicas = list_replicas(&session, &archive.manifest().region)?;
+    let certificate = &session.cluster.credentials[&session.credential_name].certificate;
+    let operator = read_client_identity(certificate)?.credential;
     let clearance = run_to_completion(check_backup(
         &archive,
         &genesis,
         &session.client,
         replicas,
-        risks,
+        &CheckOptions { operator, skipped_regions, accepts_rollback },
         progress,
     ))?;
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
+    let CredentialChanges { revoked, issued, .. } = &clearance.credential_changes;
+    let revocations = revoked.iter().map(|id| format!("the restore revokes credential {id}\n"));
+    let issuances = issued.keys().map(|id| format!("the restore records credential {id}\n"));
     let text = format!(
         "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
-         acknowledged above height {} is then lost; `zledger audit verify-receipt` finds it.",
-        findings.collect::<String>(),
+         acknowledged above height {} is then lost, revocations that no other region confirmed \
+         included; `zledger audit verify-receipt` finds it.",
+        findings.chain(revocations).chain(issuances).collect::<String>(),
         clearance.expires_at,
         clearance.height
     );

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use zledger_types::{
-    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Lane, Now, RegionId, RegionView,
+    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Lane, Now, RegionId, RegionView, Signer,
 };
 
 use crate::message::Message;
 use crate::output::Outputs;
+use crate::rollback::RollbackAdmission;
 
 /// Alarms are never acknowledged, and are repeated at this interval.
 const BROADCAST_INTERVAL_MS: u64 = 1000;
@@ -20,8 +21,10 @@ pub(crate) struct Alarms {
     region: RegionId,
     /// Whether an alarm names the region, indexed by region.
     is_named: Vec<bool>,
-    /// The alarms that other regions can verify.
-    portable: Vec<Arc<Alarm>>,
+    /// The alarms and admissions that other regions can verify.
+    portable: Vec<Message>,
+    /// An alarm about this region that proves nothing by itself.
+    own_alarm: Option<Arc<Alarm>>,
     unproposed: Vec<Arc<Alarm>>,
     next_broadcast_ms: u64,
 }
@@ -33,15 +36,20 @@ impl Alarms {
             region,
             is_named: vec![false; view.peers.len()],
             portable: Vec::new(),
+            own_alarm: None,
             unproposed: Vec::new(),
             next_broadcast_ms: 0,
         };
+        alarms.adopt_recorded(view);
+        alarms
+    }
+
+    /// Takes the alarms that the regional log has committed.
+    pub fn adopt_recorded(&mut self, view: &RegionView) {
         view.peers
             .iter()
-            .filter_map(|peer| peer.alarm.clone())
-            .for_each(|it| alarms.raise_alarm(it));
-        alarms.unproposed.clear();
-        alarms
+            .filter_map(|it| it.alarm.as_ref())
+            .for_each(|it| _ = self.insert_alarm(it));
     }
 
     /// Returns whether an alarm names `region` or this region.
@@ -57,9 +65,16 @@ impl Alarms {
     /// Stops the channels with `alarm.region`, or all channels if that is this region.
     pub fn raise_alarm(&mut self, alarm: impl Into<Arc<Alarm>>) {
         let alarm = alarm.into();
+        if self.insert_alarm(&alarm) {
+            self.unproposed.push(alarm);
+        }
+    }
+
+    /// Returns whether `alarm` is the first about its region.
+    fn insert_alarm(&mut self, alarm: &Arc<Alarm>) -> bool {
         let (region, kind) = (alarm.region, alarm.kind.as_str());
         if std::mem::replace(&mut self.is_named[region.index()], true) {
-            return;
+            return false;
         }
         if region == self.region {
             tracing::error!(
@@ -70,10 +85,12 @@ impl Alarms {
             tracing::error!(%region, kind, "a region contradicts its certified history");
         }
         if alarm.verify(&self.genesis).is_ok() {
-            self.portable.push(alarm.clone());
-            self.schedule_broadcast();
+            self.portable.push(Message::Alarm(alarm.clone()));
+        } else if region == self.region {
+            self.own_alarm = Some(alarm.clone());
         }
-        self.unproposed.push(alarm);
+        self.schedule_broadcast();
+        true
     }
 
     /// Stops the channels with the region of a head that is invalid, or has wrong channel totals.
@@ -92,12 +109,22 @@ impl Alarms {
         }
     }
 
+    /// Adopts a valid admission, and passes it on.
+    pub fn handle_admission(&mut self, admission: RollbackAdmission) {
+        if self.is_named.get(admission.region.index()) == Some(&false)
+            && let Some(alarm) = admission.verify(&self.genesis)
+        {
+            self.portable.push(Message::RollbackAdmission(admission));
+            self.raise_alarm(alarm);
+        }
+    }
+
     pub fn schedule_broadcast(&mut self) {
         self.next_broadcast_ms = 0;
     }
 
     /// Proposes new alarms, and sends the portable ones when they are due.
-    pub fn poll_output(&mut self, now: Now, outputs: &mut Outputs) {
+    pub fn poll_output(&mut self, now: Now, signer: &Signer, outputs: &mut Outputs) {
         for alarm in self.unproposed.drain(..) {
             outputs.propose_control(Control::RaiseAlarm(alarm));
         }
@@ -105,9 +132,11 @@ impl Alarms {
             return;
         }
         self.next_broadcast_ms = now.monotonic_ms() + BROADCAST_INTERVAL_MS;
-        for alarm in &self.portable {
+        let admission =
+            self.own_alarm.as_ref().and_then(|it| RollbackAdmission::create(it, signer));
+        for message in self.portable.iter().chain(&admission.map(Message::RollbackAdmission)) {
             for peer in self.genesis.region_ids().filter(|peer| *peer != self.region) {
-                outputs.send(peer, Lane::Control, &Message::Alarm(alarm.clone()));
+                outputs.send(peer, Lane::Control, message);
             }
         }
     }

@@ -40,6 +40,12 @@ impl Chain {
         self.proven.back()
     }
 
+    /// Returns the highest head, whether or not it is proven.
+    pub fn get_highest(&self) -> Option<&Arc<CertifiedHead>> {
+        let unproven = self.unproven.last().map(|relayed| &relayed.certified);
+        self.get_latest().into_iter().chain(unproven).max_by_key(|it| it.head.height())
+    }
+
     pub fn get_proven_height(&self) -> u64 {
         self.get_latest().map_or(0, |latest| latest.head.height())
     }

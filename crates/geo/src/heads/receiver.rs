@@ -25,6 +25,8 @@ const FORK_CHECK_INTERVAL_MS: u64 = 1000;
 /// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
 /// the peer's alarm before it raises its own.
 const OVERSTATEMENT_DELAY_MS: u64 = 3000;
+/// The interval at which an unverified session's peer is sent its own highest head.
+const KNOWN_HEAD_INTERVAL_MS: u64 = 1000;
 
 /// "Recorded" includes what is proposed and not yet committed, since no later command overtakes it.
 pub(crate) struct HeadReceiver {
@@ -47,6 +49,7 @@ struct Origin {
     anchor: Option<Arc<CertifiedHead>>,
     next_record_ms: u64,
     session: SessionState,
+    next_known_head_ms: u64,
     /// A head that consumed more money than this region supplied, and when its alarm is due.
     overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
 }
@@ -58,16 +61,20 @@ enum SessionState {
     /// The peer has shown the chain's latest head, which may still pass an unproven one.
     HeadReceived,
     Verified,
+    /// The peer is a removed replica. Its session is never verified.
+    Retired,
 }
 
 impl HeadReceiver {
     pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
-        let origins = view.peers.iter().zip(&view.foreign_heads.0).map(|(peer, highest)| {
+        let known = view.collect_known_heads();
+        let heads = view.foreign_heads.0.iter().zip(&known.0);
+        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
             let mut chain = Chain::default();
             if let Some(anchor) = &peer.anchor {
                 chain.push_proven(anchor);
             }
-            highest.iter().for_each(|highest| chain.insert_relayed(highest));
+            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
             Origin {
                 epoch,
                 chain,
@@ -75,6 +82,7 @@ impl HeadReceiver {
                 anchor: peer.anchor.clone(),
                 next_record_ms: 0,
                 session: SessionState::Opened,
+                next_known_head_ms: 0,
                 overstated: None,
             }
         });
@@ -88,8 +96,10 @@ impl HeadReceiver {
         }
     }
 
-    pub fn open_session(&mut self, region: RegionId) {
-        self.origins[region.index()].session = SessionState::Opened;
+    pub fn open_session(&mut self, region: RegionId, is_retired: bool) {
+        let origin = &mut self.origins[region.index()];
+        origin.session = if is_retired { SessionState::Retired } else { SessionState::Opened };
+        origin.next_known_head_ms = 0;
         self.alarms.schedule_broadcast();
     }
 
@@ -107,6 +117,24 @@ impl HeadReceiver {
             proven_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
             unproven_heights: chain.list_unproven_heights(),
         }
+    }
+
+    /// Returns the highest known head of `region` if it is due to be shown to that region, which
+    /// has yet to extend it in this session.
+    pub fn poll_known_head(&mut self, now: Now, region: RegionId) -> Option<Arc<CertifiedHead>> {
+        let origin = &mut self.origins[region.index()];
+        if origin.session >= SessionState::Verified
+            || now.monotonic_ms() < origin.next_known_head_ms
+        {
+            return None;
+        }
+        origin.next_known_head_ms = now.monotonic_ms() + KNOWN_HEAD_INTERVAL_MS;
+        origin.chain.get_highest().cloned()
+    }
+
+    /// Returns whether `certified` is a head that a majority of this region signed.
+    pub fn verify_own_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        certified.head.region == self.region && self.certificates.verify_certificate(certified)
     }
 
     /// Notes a head of this region, whose certificate needs no check when a checkpoint repeats it.
@@ -249,7 +277,7 @@ impl HeadReceiver {
         Ok(())
     }
 
-    /// Proposes new alarms, and the heads whose record interval has passed.
+    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
     pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
         for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
             let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
@@ -257,7 +285,6 @@ impl HeadReceiver {
                 self.alarms.raise_invalid_head(certified.clone());
             }
         }
-        self.alarms.poll_output(now, outputs);
         for region in (0..self.origins.len() as u8).map(RegionId) {
             if !self.alarms.is_stopped(region)
                 && let Some(latest) = self.origins[region.index()].get_due_head(now)

@@ -40,8 +40,9 @@ impl<P: Ports> Service<P> {
         page.map_err(|error| self.report_storage_error(error))
     }
 
-    /// Reads, linearizably, the highest head of each other region that this region has recorded.
+    /// Reads, linearizably, the highest head of each other region in this region's chain.
     pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
-        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().foreign_heads).await
+        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_known_heads())
+            .await
     }
 }

@@ -58,7 +58,8 @@ impl Region {
         let amount = Amount::new(OPENING_BALANCE).unwrap();
         let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
-        let config = GatewayConfig { genesis, signer, settings: LinkSettings::default(), seed };
+        let settings = LinkSettings::default();
+        let config = GatewayConfig { genesis, signer, settings, seed, restore_height: 0 };
         Self::replay_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 
