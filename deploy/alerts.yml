@@ -200,6 +200,56 @@ groups:
             A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgercredentialexpiring
 
+      - alert: ZledgerClockSkewed
+        expr: >-
+          abs(zledger_clock_skew_seconds) > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            The clock of replica {{ $labels.replica }} of {{ $labels.region }} is {{ $value | humanizeDuration }} from its region's
+          runbook: docs/runbook.md#zledgerclockskewed
+
+      - alert: ZledgerLedgerTimePaused
+        expr: >-
+          max by (region) (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
+          runbook: docs/runbook.md#zledgerledgertimepaused
+
+      - alert: ZledgerRegionClocksSkewed
+        expr: >-
+          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) zledger_leader == 1) > 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from those of the other regions
+          runbook: docs/runbook.md#zledgerregionclocksskewed
+
+      - alert: ZledgerTimeDiffersFromObserver
+        expr: >-
+          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) zledger_leader == 1) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that of Prometheus
+          runbook: docs/runbook.md#zledgertimediffersfromobserver
+
+      - alert: ZledgerLedgerTimeAhead
+        expr: >-
+          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) zledger_leader == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} ahead of its clocks
+          runbook: docs/runbook.md#zledgerledgertimeahead
+
       - alert: ZledgerTamperAlarm
         expr: >-
           max by (region) (zledger_alarms) > 0

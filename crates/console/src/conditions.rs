@@ -5,6 +5,7 @@
 //! `tests/conditions` generates `deploy/alerts.yml` from the rules, and requires that an example of
 //! each condition gives the same names as notices and as alerts.
 
+mod clocks;
 mod hosts;
 mod integrity;
 mod links;
@@ -21,9 +22,15 @@ use crate::{LinkSummary, Overview, RegionSummary};
 
 /// Iterates over all conditions, in the order of `docs/runbook.md`.
 pub fn iter_conditions() -> impl Iterator<Item = &'static Condition> {
-    [replicas::CONDITIONS, links::CONDITIONS, hosts::CONDITIONS, integrity::CONDITIONS]
-        .into_iter()
-        .flatten()
+    [
+        replicas::CONDITIONS,
+        links::CONDITIONS,
+        hosts::CONDITIONS,
+        clocks::CONDITIONS,
+        integrity::CONDITIONS,
+    ]
+    .into_iter()
+    .flatten()
 }
 
 /// Something that needs attention.

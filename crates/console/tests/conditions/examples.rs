@@ -117,6 +117,26 @@ pub fn list_examples() -> Vec<Example> {
         &[("/va/*/certificate_expiries/bank", expiry())],
     );
 
+    let with_clock = |field, value| {
+        let clock = json!({
+            "time": "1970-01-01T00:20:00Z", "source": "majority", "skew_ms": 500,
+            "region_skew_ms": -1000, "sampled_region_count": 1, "ledger_lead_ms": 5000,
+            "checkpoint_lead_ms": 5000,
+        });
+        [("/sg/*/clock", clock), (field, value)]
+    };
+    add(&[], "skews at their thresholds", &with_clock("/sg/1/clock/source", json!("none")));
+    for (alert, text, field, value) in [
+        ("ZledgerClockSkewed", "0.6 s behind its region's", "/sg/2/clock/skew_ms", json!(-600)),
+        ("ZledgerLedgerTimePaused", "time is paused", "/sg/*/clock/source", json!("none")),
+        ("ZledgerRegionClocksSkewed", "9.0 s ahead", "/sg/*/clock/region_skew_ms", json!(9000)),
+        ("ZledgerTimeDiffersFromObserver", "this machine's", "/sg/*/clock/time", expiry()),
+        ("ZledgerLedgerTimeAhead", "ledger time", "/sg/*/clock/ledger_lead_ms", json!(6000)),
+        ("ZledgerLedgerTimeAhead", "checkpoint", "/sg/*/clock/checkpoint_lead_ms", json!(6000)),
+    ] {
+        add(&[alert], text, &with_clock(field, value));
+    }
+
     let fork = json!([{"region": "va", "kind": "fork", "evidence": "AA=="}]);
     add(&["ZledgerTamperAlarm"], "fork of va. No transfer passes", &[("/sg/*/alarms", fork)]);
     let divergence = json!([{"region": "sg", "kind": "divergence"}]);
