@@ -9,6 +9,7 @@ use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 use super::handover::SlowDiskDetector;
 use super::{Node, NodeMessage};
 use crate::Ports;
+use crate::context::Context;
 use crate::health::create_quarantine_error;
 
 /// An attestation is sent to the leader again if it is not executed within this time.
@@ -54,11 +55,32 @@ impl Node {
         self.hand_over_during_replay(&status, now_us);
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
             self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
-            if let Some(attestation) = self.context.health.get_unrecorded_attestation() {
+            if let Some(attestation) = self.prepare_attestation()? {
                 self.send_message(leader, NodeMessage::Attestation(Box::new(attestation)), ports);
             }
         }
         Ok(())
+    }
+
+    /// Returns the unrecorded attestation once the chain would accept it, which needs a voter's key.
+    /// A learner's waits for its promotion, and is signed again if its key was never a voter's.
+    fn prepare_attestation(&self) -> io::Result<Option<DiskAttestation>> {
+        let Context { health, keys, .. } = &*self.context;
+        let Some(attestation) = health.get_unrecorded_attestation() else { return Ok(None) };
+        let membership = self.context.get_membership();
+        let is_valid =
+            |attestation: &DiskAttestation| attestation.verify(&membership.history).is_ok();
+        if is_valid(&attestation) {
+            return Ok(Some(attestation));
+        }
+        let signer = keys.find_in_set(membership.get_current());
+        let signed =
+            signer.map(|it| DiskAttestation::new(attestation.statement, &it)).filter(is_valid);
+        if signed.is_some() {
+            health
+                .update_identity(|identity| identity.unrecorded_attestation.clone_from(&signed))?;
+        }
+        Ok(signed)
     }
 
     /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
