@@ -33,6 +33,8 @@ define_counters! {
     DiskRestore: "A replica restarted with an old copy of its disk.",
     UndetectedRestore: "It did so without a marker that shows the rollback.",
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
+    DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
+    Attestation: "The operator attested a disk.",
     DiskWipe: "A replica restarted with an empty disk.",
     Pause: "A process was paused.",
     ActorStall: "One actor was stalled while the others ran.",

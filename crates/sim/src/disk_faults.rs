@@ -31,8 +31,9 @@ impl World {
         }
     }
 
-    /// Returns whether the region, with `targets` lowered to `trust`, is still a quorum, and has at
-    /// most as many damaged disks as it could survive if none of them were detected.
+    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
+    /// disks as it could survive if none of them were detected. Unless its members change, it must
+    /// also remain a quorum without an attestation.
     pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
         let get_trust = |address| {
             let limit = if targets.contains(&address) { trust } else { Trust::Proven };
@@ -41,13 +42,10 @@ impl World {
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
         if self.scenario.changes_members && self.is_safety_phase() {
-            // The worst set that may be in effect is the smallest, with the least trusted replicas.
-            let voter_count = self.scenario.min_voter_count;
-            let mut trusts: Vec<_> = self.list_replicas(region).map(get_trust).collect();
-            trusts.sort_unstable();
-            let tally: Tally = trusts.into_iter().take(voter_count.into()).collect();
-            return tally.behind_count <= tolerated_rollbacks
-                && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
+            // Any set may be in effect. The smallest needs an intact disk, which can be attested.
+            let tally: Tally = self.list_replicas(region).map(get_trust).collect();
+            return tally.behind_count
+                <= tolerated_rollbacks.min(self.scenario.min_voter_count - 1);
         }
         let voters = self.list_voters(region);
         let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);
@@ -168,17 +166,26 @@ impl World {
     /// Cuts off the largest minority and saves the disk of one other replica. Later these form a
     /// majority that lacks everything committed in between.
     pub fn prepare_rollback_election(&mut self, region: RegionId) {
-        let mut replicas: Vec<_> = self.list_replicas(region).collect();
-        self.random.shuffle_items(&mut replicas);
-        let stale = replicas.split_off(replicas.len() / 2 + 1);
-        let until_us = self.now_us + self.random.draw_uniform(SECOND_US..=2 * SECOND_US);
-        self.cut_paths(&stale, &replicas, until_us);
-        self.cut_paths(&replicas, &stale, until_us);
+        let (replicas, stale, until_us) =
+            self.cut_off_minority(self.list_replicas(region).collect());
         self.machines[replicas[0]].save_backup();
         self.schedule_event(
             until_us,
             Event::Fault(FaultStep::ElectWithRollback(replicas[0], stale)),
         );
+    }
+
+    /// Returns a random majority of `replicas`, the rest, and the time until which they are apart.
+    pub fn cut_off_minority(
+        &mut self,
+        mut replicas: Vec<Address>,
+    ) -> (Vec<Address>, Vec<Address>, u64) {
+        self.random.shuffle_items(&mut replicas);
+        let stale = replicas.split_off(replicas.len() / 2 + 1);
+        let until_us = self.now_us + self.random.draw_uniform(SECOND_US..=2 * SECOND_US);
+        self.cut_paths(&stale, &replicas, until_us);
+        self.cut_paths(&replicas, &stale, until_us);
+        (replicas, stale, until_us)
     }
 
     pub fn elect_with_rollback(&mut self, restored: Address, stale: &[Address]) {

@@ -1,7 +1,7 @@
 //! The faults of the safety phase.
 //!
 //! Any number of replicas may be down at once. Only damage to disks is limited, to the fault model
-//! within which a region is safe and recovers without an operator: see [`World::is_tolerable`].
+//! within which a region is safe and can recover: see [`World::is_tolerable`].
 
 use zledger_replica::{Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand};
 use zledger_types::{Command, Control, RegionId};
@@ -22,6 +22,7 @@ pub(crate) enum FaultKind {
     BitFlip,
     Restore,
     RollbackElection,
+    DoubleRollback,
     Wipe,
     Pause,
     Stall,
@@ -44,6 +45,7 @@ impl FaultKind {
         (Self::BitFlip, 4),
         (Self::Restore, 3),
         (Self::RollbackElection, 2),
+        (Self::DoubleRollback, 3),
         (Self::Wipe, 2),
         (Self::Pause, 3),
         (Self::Stall, 4),
@@ -70,6 +72,7 @@ pub(crate) enum FaultStep {
     Restore(Address),
     /// Restores the first replica, and leaves it alone with the others, which are stale.
     ElectWithRollback(Address, Vec<Address>),
+    RestoreTwoDisks([Address; 2]),
     BeginOutage,
     /// Sends an operator's command about members, and schedules the next.
     AdministerMembers,
@@ -104,6 +107,7 @@ impl World {
             FaultStep::ElectWithRollback(address, stale) => {
                 self.elect_with_rollback(address, &stale)
             }
+            FaultStep::RestoreTwoDisks(restored) => self.restore_two_disks(restored),
             FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::BeginOutage => self.begin_outage(),
@@ -150,6 +154,9 @@ impl World {
         let kind = self.random.choose_weighted(&self.scenario.fault_weights);
         let region = address.region;
         self.update_trust(region);
+        if self.has_double_rollback(region) {
+            return;
+        }
         let duration_us =
             self.random.draw_logarithmic(64 * MILLISECOND_US..=self.scenario.max_fault_us);
         let until_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
@@ -173,6 +180,7 @@ impl World {
                 self.schedule_event(until_us, Event::Fault(FaultStep::Restore(address)));
             }
             FaultKind::RollbackElection => self.prepare_rollback_election(region),
+            FaultKind::DoubleRollback => self.prepare_double_rollback(region),
             FaultKind::Wipe => self.wipe_disk(address),
             FaultKind::Pause | FaultKind::Stall => self.suspend_process(kind, address, until_us),
             FaultKind::Shedding => {

@@ -7,6 +7,7 @@
 //! A run has a safety phase, in which clients and faults are active, and a liveness phase, in
 //! which everything must settle. The checker sees every commit, head and reply in both.
 
+mod attestation;
 mod batch;
 mod budget;
 mod check;
@@ -14,6 +15,7 @@ mod client;
 mod coverage;
 mod disk;
 mod disk_faults;
+mod double_rollback;
 mod event_queue;
 mod faults;
 mod lan;

@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub has_flipped_bit: bool,
     pub has_corrupt_log: bool,
     pub backup: Option<Backup>,
+    /// A copy of the disk that is restored together with another machine's.
+    pub double_rollback_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
     pub trust: Trust,
     /// Whether the machine stays down until the permanent faults end.
@@ -68,6 +70,7 @@ impl Machine {
             has_flipped_bit: false,
             has_corrupt_log: false,
             backup: None,
+            double_rollback_disk: None,
             trust: Trust::Unverified,
             is_retired: false,
             may_be_removed: false,

@@ -175,6 +175,7 @@ impl World {
                 let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }
+            self.genesis.region_ids().for_each(|region| self.attest_intact_disks(region));
             self.run_until(self.now_us + POLL_INTERVAL_US)?;
         }
         tracing::info!(condition, waited_us = self.now_us - start_us, "a condition holds");

@@ -194,8 +194,8 @@ fn generate_settings(random: &mut Random) -> Settings {
     }
 }
 
-/// One voter tolerates no damaged disk, 2 tolerate one, and 4 tolerate one together with a power
-/// loss.
+/// One voter tolerates no damaged disk, and 2 tolerate one. Together with a power loss, they need
+/// an attestation, and 4 do not.
 fn choose_min_voter_count(seed: u64, replica_count: u8) -> u8 {
     [1, 2, 4, 4][(seed / 3 % 4) as usize].min(replica_count)
 }
