@@ -300,6 +300,7 @@ test("a bank's console shows no transfer or amount of other banks", async () => 
   child.kill();
   await waitForText("#connection", /No current data/, bankPage);
   assert.equal(await bankPage.locator("#live.stale").count(), 1);
+  await waitForText("#links", /withheld[^\n]*\s[3-9] s ago|stale: /, bankPage);
   await bankPage.close();
 });
 

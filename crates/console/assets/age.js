@@ -15,10 +15,12 @@ export class Age {
    */
   constructor(now, time, isSuperseded = false) {
     this.milliseconds = Math.max(0, Date.parse(now) - Date.parse(time));
-    this.isStale = isSuperseded || this.milliseconds > MAX_CURRENT_AGE_MS;
+    this.isInFuture = Date.parse(time) - Date.parse(now) > MAX_CURRENT_AGE_MS;
+    this.isStale = isSuperseded || this.isInFuture || this.milliseconds > MAX_CURRENT_AGE_MS;
   }
 
   createLabel() {
+    if (this.isInFuture) return createBadge("warning", "age unknown: dated in the future");
     const seconds = Math.floor(this.milliseconds / 1000);
     const text = `${seconds < 60 ? `${seconds} s` : formatDuration(this.milliseconds)} ago`;
     return this.isStale

@@ -15,6 +15,9 @@ const MIN_CHART_PERIOD_MS = 30_000;
 const STATE_TIMEOUT_MS = 5000;
 const LOOKUP_TIMEOUT_MS = 60_000;
 
+/** @type {{ state: State, receivedMs: number } | undefined} */
+let latestReply;
+
 /** Moves the token out of the address bar, into storage that only this tab and origin can read. */
 function storeToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -55,14 +58,14 @@ function describeLatestReply({ now, overview }) {
   return [`as of ${formatTime(time)} UTC `, age.isStale ? age.createLabel() : ""];
 }
 
-async function refreshState() {
+async function fetchState() {
   const windowSeconds = /** @type {HTMLSelectElement} */ (getElement("window")).value;
-  const reply = await fetchDocument(
-    "api/state",
-    { window_seconds: windowSeconds },
-    STATE_TIMEOUT_MS,
-  );
-  const state = /** @type {State} */ (reply);
+  const parameters = { window_seconds: windowSeconds };
+  return /** @type {State} */ (await fetchDocument("api/state", parameters, STATE_TIMEOUT_MS));
+}
+
+/** @param {State} state */
+function renderState(state) {
   updateElement(
     "identity",
     `ledger ${state.ledger.slice(0, 12)} · ${state.credential} · read-only`,
@@ -81,7 +84,19 @@ async function refreshState() {
   drawChart("latency-chart", state.history, "local_p99_ms", period);
 }
 
-/** Old figures must not pass for current ones, so a failed poll dims them. */
+async function refreshState() {
+  try {
+    latestReply = { state: await fetchState(), receivedMs: Date.now() };
+  } finally {
+    if (latestReply) {
+      const { state, receivedMs } = latestReply;
+      const nowMs = Date.parse(state.now) + Date.now() - receivedMs;
+      renderState({ ...state, now: new Date(nowMs).toISOString() });
+    }
+  }
+}
+
+/** Old figures must not pass for current ones, so a failed poll dims them, and their ages grow. */
 async function pollState() {
   const failure = await refreshState().then(() => null, describeError);
   getElement("live").classList.toggle("stale", failure !== null);
@@ -101,7 +116,12 @@ async function submitLookup(event) {
   updateElement("lookup-result");
   try {
     const result = await fetchDocument("api/transfer", { id, bank }, LOOKUP_TIMEOUT_MS);
-    updateElement("lookup-result", ...createLookupResult(/** @type {LookupResult} */ (result)));
+    const time = createElement("p", "muted", `Read at ${formatTime(Date.now())} UTC`);
+    updateElement(
+      "lookup-result",
+      ...createLookupResult(/** @type {LookupResult} */ (result)),
+      time,
+    );
   } catch (error) {
     updateElement("lookup-result", createNotice("critical", "Lookup failed", describeError(error)));
   } finally {

@@ -97,7 +97,9 @@ function createRegion(name, summary, replicas, now) {
         ? replica.error
         : replica.waiting_for && `waiting for ${replica.waiting_for}`;
     const subject = replica.index === null ? replica.url : `Replica ${replica.index}`;
-    return cause ? [createElement("p", "muted", `${subject}: ${cause}`)] : [];
+    const time = "error" in replica && replica.last_known?.time;
+    const label = time ? new Age(now, time, true).createLabel() : "";
+    return cause ? [createElement("p", "muted", `${subject}: ${cause} `, label)] : [];
   });
   const scroller = createElement("div", "scroll", table);
   const section = createElement("section", "", heading, figures, scroller, ...causes);
@@ -131,8 +133,7 @@ function createReplicaCells(replica, regionHeight, now) {
     const badge = createBadge("critical", "unreachable");
     if (!replica.last_known) return [badge, MISSING, MISSING, MISSING];
     const age = new Age(now, replica.last_known.time, true);
-    const state = createElement("span", "", badge, " ", age.createLabel());
-    return [state, ...age.markFigures(formatFigures(replica.last_known.status))];
+    return [badge, ...age.markFigures(formatFigures(replica.last_known.status))];
   }
   const role = replica.role === "leader" ? createBadge("active", "leader") : "follower";
   const state = replica.waiting_for ? createBadge("warning", "not ready") : role;
@@ -164,10 +165,12 @@ function createLinks({ now, overview: { links, unknown_links } }) {
 function createLinkRow(link, now) {
   const age = new Age(now, link.observed_at ?? now, link.is_stale);
   const remainingSeconds = link.drain?.remaining_seconds ?? null;
-  const modeTone = age.isStale ? "neutral" : MODE_TONES[link.mode];
+  const mode = age.isStale
+    ? createBadge("neutral", "unknown")
+    : createBadge(MODE_TONES[link.mode], link.mode);
   return [
     `${link.source} → ${link.destination}`,
-    link.blocked_reason ? createBadge("critical", "blocked") : createBadge(modeTone, link.mode),
+    link.blocked_reason ? createBadge("critical", "blocked") : mode,
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
       formatDuration(link.rtt_ms),

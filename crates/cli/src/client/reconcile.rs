@@ -71,7 +71,7 @@ pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Res
         let report = report.with_context(|| {
             format!("no region returned a reconciliation report:\n  {failures}")
         })?;
-        let text = format!("{}\n{}", format_report(&report), verdict.describe_success());
+        let text = format!("{}\n{}", format_report(&report), verdict.describe_success(&report));
         print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
         ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
         if require_final {
@@ -136,16 +136,21 @@ impl Verdict {
     }
 
     /// Returns an empty string after a failure.
-    fn describe_success(&self) -> String {
-        match &self.unwitnessed_regions[..] {
-            _ if !self.list_failures().is_empty() => String::new(),
+    fn describe_success(&self, report: &Reconciliation) -> String {
+        if !self.list_failures().is_empty() {
+            return String::new();
+        }
+        let sources = Vec::from_iter(report.sources.keys().map(|it| it.as_str())).join(", ");
+        let totals = if report.totals.is_empty() { "but no totals" } else { "and the totals" };
+        let verdict: String = match &self.unwitnessed_regions[..] {
             [] => "All equations hold.".into(),
             regions => format!(
                 "Provisional: the figures balance, but no checkpoint has the current state of {}, \
                  so a rewritten history there would not have been found.",
                 regions.join(", ")
             ),
-        }
+        };
+        format!("Checked: the rows from {sources}, {totals}.\n{verdict}")
     }
 }
 

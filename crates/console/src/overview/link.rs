@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::Serialize;
-use zledger_client::api::{Link, ReplicaRole};
+use zledger_client::api::{Link, LinkMode, ReplicaRole};
 
 use super::Quorum;
 use super::region::RegionView;
@@ -105,20 +105,32 @@ fn get_path_state(views: &Views, source: &str, destination: &str) -> Option<Path
 
 fn find_blocked_reason(views: &Views, source: &str, destination: &str) -> Option<String> {
     let ends = [source, destination];
-    let iter_ends = || ends.into_iter().filter_map(|name| Some((name, views.get(name)?)));
     // An alarm is permanent, so a stale status counts.
-    let mut alarms = iter_ends().flat_map(|(_, view)| view.newest).flat_map(|it| &it.alarms);
+    let mut alarms = ends.iter().filter_map(|it| views.get(it)?.newest).flat_map(|it| &it.alarms);
     if let Some(alarm) = alarms.find(|it| it.stops_region() && ends.contains(&it.region.as_str())) {
         return Some(format!("{} is stopped by a {} alarm", alarm.region, alarm.kind));
     }
-    let failure = iter_ends().find_map(|(name, view)| match view.summary.quorum {
-        Quorum::Lost => Some(format!("{name} has no quorum")),
-        Quorum::Unreachable => Some(format!("no replica of {name} answers")),
-        _ => (view.summary.leader.is_none())
-            .then(|| format!("no replica of {name} that answered knows a leader")),
-    });
+    let failure = find_region_failure(views, source, destination)
+        .or_else(|| find_region_failure(views, destination, source));
     failure.or_else(|| {
         let limit = views.get(destination)?.get_current_status()?.links.get(source)?.drain_limit?;
         (limit.transfers_per_second == 0).then(|| format!("the drain is {limit}"))
     })
+}
+
+/// Returns why `region` has no leader. The observer's own connection may be what failed, so unless
+/// the replies of `region` prove it, `peer` must confirm that the link does not work.
+fn find_region_failure(views: &Views, region: &str, peer: &str) -> Option<String> {
+    let summary = &views.get(region)?.summary;
+    let cause = match summary.quorum {
+        Quorum::Lost => return Some(format!("{region} has no quorum")),
+        Quorum::Unreachable => format!("no replica of {region} answers"),
+        _ if summary.leader.is_none() => {
+            format!("no replica of {region} that answered has a leader")
+        }
+        _ => return None,
+    };
+    let link = views.get(peer)?.get_current_status()?.links.get(region)?;
+    let is_silent = link.is_receiving.map_or(link.mode == LinkMode::Autonomous, |it| !it);
+    is_silent.then_some(cause)
 }

@@ -81,6 +81,14 @@ fn a_link_shows_why_no_transfer_passes() {
 }
 
 #[test]
+fn a_region_that_only_the_observer_cannot_reach_blocks_no_link() {
+    let edits = [("/sg/*", Value::Null), ("/va/0/links/sg/is_receiving", json!(false))];
+    assert_eq!(list_blocked_reasons(&observe_ledger(&edits[..1])), [None; 2]);
+    let expected = Some("no replica of sg answers");
+    assert_eq!(list_blocked_reasons(&observe_ledger(&edits)), [expected; 2]);
+}
+
+#[test]
 fn a_dead_region_keeps_its_last_known_values() {
     let holds = [("/sg/*/links/va/buffered_count", json!(7))];
     let dead = [("/sg/*", Value::Null)];

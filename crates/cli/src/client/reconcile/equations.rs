@@ -1,5 +1,7 @@
 //! The equations of reconciliation reports.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use zledger_client::api::{Amount, BankReport, ChannelReport, Reconciliation, Tally};
 
@@ -11,6 +13,7 @@ pub(super) fn find_violations(reports: &[Reconciliation]) -> Result<Vec<String>>
         for row in &report.banks {
             violations.extend(check_bank_row(row)?);
         }
+        violations.extend(compare_views(report)?);
         match reports[..index].iter().find(|other| other.checkpoint == report.checkpoint) {
             Some(other) if have_equal_checkpoints(other, report) => continue,
             Some(_) => violations.push(format!("{prefix}: two regions report different contents")),
@@ -40,6 +43,34 @@ fn check_bank_row(row: &BankReport) -> Result<Option<String>> {
     Ok(Some(format!(
         "{currency} of bank {bank} from {source} to {destination} violates {equation}"
     )))
+}
+
+/// Returns the region pairs whose bank rows contradict the signed `sent` of a checkpoint that covers
+/// them. The checkpoint can have later transfers.
+fn compare_views(report: &Reconciliation) -> Result<Vec<String>> {
+    let mut tallies = BTreeMap::<_, Vec<_>>::new();
+    let is_covered =
+        |row: &&BankReport| report.sources.get(&row.source).is_some_and(|it| it.is_covered);
+    // A report for one bank has no figures of the checkpoint.
+    for row in report.banks.iter().filter(is_covered).filter(|_| !report.channels.is_empty()) {
+        tallies.entry((&row.source, &row.destination, &row.currency)).or_default().push(&row.sent);
+    }
+    let mut violations = Vec::new();
+    for (key @ (source, destination, currency), parts) in tallies {
+        let mut channels = report.channels.iter();
+        let channel = channels.find(|it| (&it.source, &it.destination, &it.currency) == key);
+        let count: u128 = parts.iter().map(|part| u128::from(part.count)).sum();
+        let is_consistent = match channel {
+            Some(channel) => count < channel.sent.count.into() || is_sum(&channel.sent, &parts)?,
+            // The checkpoint's figures can omit a stopped region, which is an alarm.
+            None => !report.stopped_regions.is_empty(),
+        };
+        if !is_consistent {
+            let corridor = format!("{currency} from {source} to {destination}");
+            violations.push(format!("{corridor} violates sent = the sum of the banks' sent"));
+        }
+    }
+    Ok(violations)
 }
 
 /// Returns whether `parts` add up to `total`, in count and amount.
@@ -136,10 +167,23 @@ pub(super) mod tests {
             ("/banks/0/open/amount", json!("1.76"), "bank 1 from sg to fra violates sent"),
             ("/banks/0/refunds/0/count", json!(1), "the sum of refunds"),
             ("/totals", json!({}), "no totals"),
+            ("/banks/0/currency", json!("USD"), "the sum of the banks' sent"),
         ] {
             let violations = find_violations(&[build_report(&[(pointer, value)])]).unwrap();
             assert!(matches!(&violations[..], [only] if only.contains(expected)), "{violations:?}");
         }
+    }
+
+    #[test]
+    fn bank_rows_add_up_to_a_checkpoint_that_covers_them() {
+        let edits = [
+            ("/banks/0/sent/amount", json!("6.01")),
+            ("/banks/0/open/amount", json!("1.76")),
+            ("/sources/sg/is_covered", json!(false)),
+        ];
+        assert_eq!(find_violations(&[build_report(&edits)]).unwrap(), [""; 0]);
+        let expected = ["EUR from sg to fra violates sent = the sum of the banks' sent"];
+        assert_eq!(find_violations(&[build_report(&edits[..2])]).unwrap(), expected);
     }
 
     #[test]
