@@ -21,6 +21,7 @@ use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
 use crate::node::Leadership;
+use crate::node::clock::{ClockMessage, RegionSampler};
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, MirrorInput, NodeInput, PeerMessage, Ports, WanCommand};
@@ -63,6 +64,8 @@ pub enum RoutedMessage {
     Mirror(Bytes),
     /// For the call host.
     Call(Box<CallMessage>),
+    /// A sample of a region's time.
+    Clock(ClockMessage),
 }
 
 impl Format for RoutedMessage {
@@ -72,6 +75,7 @@ impl Format for RoutedMessage {
         match self {
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
+            Self::Clock(_) => ProtocolVersion::V2,
         }
     }
 }
@@ -118,6 +122,7 @@ pub struct GatewayHost {
     gateway: Option<Gateway<HistoryStore>>,
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
+    sampler: RegionSampler,
     seed: u64,
     next_tick_us: u64,
 }
@@ -131,6 +136,7 @@ impl GatewayHost {
             leadership: None,
             gateway: None,
             has_pending_members: false,
+            sampler: RegionSampler::default(),
             seed,
             next_tick_us: 0,
         }
@@ -151,7 +157,9 @@ impl GatewayHost {
                     seed: self.seed.wrapping_add(leadership.start_height),
                 };
                 let store = HistoryStore(self.context.clone());
-                self.gateway = Some(Gateway::new(config, store, view, ports.now())?);
+                let now = self.context.read_time(ports.now());
+                self.gateway = Some(Gateway::new(config, store, view, now)?);
+                self.sampler = RegionSampler::default();
                 ports.send(WanCommand::Activate(leadership.term));
             }
             (None, _) => {}
@@ -238,8 +246,14 @@ impl GatewayHost {
     }
 }
 
-fn deliver_routed(from: RegionId, payload: &[u8], ports: &impl Ports) {
+fn deliver_routed(context: &Context, from: RegionId, payload: &[u8], ports: &impl Ports) {
     match RoutedMessage::decode(payload) {
+        Ok(RoutedMessage::Clock(message)) => {
+            if let Some(reply) = RegionSampler::handle_message(context, from, message, ports.now())
+            {
+                ports.send(GatewayInput::Route(from, Lane::Control, RoutedMessage::Clock(reply)));
+            }
+        }
         Ok(RoutedMessage::Mirror(payload)) => ports.send(MirrorInput::RegionMessage(from, payload)),
         Ok(RoutedMessage::Call(message)) if message.from.region == from => {
             ports.send(CallInput::Message(message));
@@ -288,7 +302,15 @@ impl Actor for GatewayHost {
             self.next_tick_us = now.monotonic_us + TICK_US;
             gateway.tick(now);
         }
-        let outputs = gateway.poll_output(now)?;
+        if let Some(request) = self.sampler.poll_request(&self.context, now) {
+            let payload = Bytes::from(RoutedMessage::Clock(request).encode());
+            for region in
+                self.context.genesis.region_ids().filter(|&it| it != self.context.region())
+            {
+                gateway.send_routed(region, Lane::Control, payload.clone());
+            }
+        }
+        let outputs = gateway.poll_output(self.context.read_time(now))?;
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
         for output in outputs {
@@ -299,7 +321,9 @@ impl Actor for GatewayHost {
                 GatewayOutput::Propose(command) => {
                     ports.send(NodeInput::Propose(leadership, command))
                 }
-                GatewayOutput::Routed { from, payload } => deliver_routed(from, &payload, ports),
+                GatewayOutput::Routed { from, payload } => {
+                    deliver_routed(&self.context, from, &payload, ports)
+                }
             }
         }
         Ok(Some(wake_time_us))

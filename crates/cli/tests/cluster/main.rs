@@ -11,6 +11,7 @@ mod auditing;
 mod backup;
 mod bench_command;
 mod checkpoints;
+mod clocks;
 mod compatibility;
 mod credentials;
 mod deployment_guide;

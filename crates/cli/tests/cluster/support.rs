@@ -5,6 +5,7 @@ mod command;
 mod dev_up;
 mod ledger;
 mod load;
+mod shim;
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ pub use command::{assert_failure, run_command};
 pub use dev_up::DevUp;
 pub use ledger::{CURRENCY, Ledger, assert_outcome, build_transfer};
 pub use load::Phases;
+pub use shim::compile_shim;
 
 /// The binary under test.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_zledger");

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Mutex;
 
 use futures_util::future::join_all;
@@ -13,7 +12,7 @@ use zledger_client::api::{OutcomeStatus, ReceiptMode, TransferRequest};
 use zledger_server::DISK_FAILURE_EXIT_CODE;
 use zledger_testbed::{ProcessState, ReplicaExit, ReplicaName};
 
-use crate::support::{TestCluster, assert_outcome, build_transfer, wait_for_value};
+use crate::support::{TestCluster, assert_outcome, build_transfer, compile_shim, wait_for_value};
 
 const MARKER_PREFIX: &str = "<sync ";
 /// The length of [`MARKER_PREFIX`] and a transfer id.
@@ -48,12 +47,7 @@ impl SyncedLog {
 
 impl ShimmedRegion {
     async fn start(replica_count: u8) -> Self {
-        let shim_directory = tempfile::tempdir().unwrap();
-        let library = shim_directory.path().join("shim.so");
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "-O2", "-o"]).arg(&library);
-        compiler.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/sync/shim.c"), "-ldl"]);
-        assert!(compiler.status().unwrap().success());
+        let (shim_directory, library) = compile_shim("sync");
         let cluster = TestCluster::start_with_options(&["sg"], replica_count, |options| {
             options.environment.push(("LD_PRELOAD".into(), library.into()));
             // A vote takes two delayed syncs.

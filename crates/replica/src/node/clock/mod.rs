@@ -4,6 +4,7 @@
 //! the other regions' times. The region's time is the voters' median, unless a majority of the
 //! regions agrees on an earlier one. See `journal/ledger-time.md`.
 
+mod region_sampler;
 mod sample;
 mod step_filter;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
 
+pub(crate) use self::region_sampler::RegionSampler;
 use self::sample::{Reading, Sample, find_median, has_agreement};
 use self::step_filter::StepFilter;
 
@@ -92,7 +94,6 @@ impl RegionClock {
     }
 
     /// Answers another region, if this region's voters agree.
-    #[allow(dead_code, reason = "the gateway takes no samples yet")]
     pub fn create_region_reply(&self, requested_at_ms: u64, now: Now) -> Option<ClockReply> {
         let (mut readings, majority) = (self.read_voters(now), self.get_majority());
         let reading = find_median(&mut readings, majority)?;
@@ -108,7 +109,6 @@ impl RegionClock {
         }
     }
 
-    #[allow(dead_code, reason = "the gateway takes no samples yet")]
     pub fn handle_region_reply(&mut self, from: RegionId, reply: ClockReply, now: Now) {
         record_sample(&mut self.regions, from, (reply.reading, 0), reply.requested_at_ms, now);
     }
