@@ -45,12 +45,6 @@ var statuses = map[string]string{
 	"hold refund": "refunded", "hold refusal refund": "refunded",
 }
 
-// currencies is the part of ISO 4217 that the tests use.
-var currencies = map[currency]struct {
-	code         string
-	decimalCount int
-}{392: {"JPY", 0}, 978: {"EUR", 2}}
-
 // verifyProof implements the section "Verifying a transfer proof", and returns the status.
 func verifyProof(document proofDocument, root tlog.Hash) (string, error) {
 	var proof transferProof

@@ -1,9 +1,14 @@
-"""The currencies that the workload uses, and their decimal notation."""
+"""The published currency table, and the decimal notation of amounts."""
 
+import csv
 import re
+from pathlib import Path
 
-DECIMAL_COUNTS = {"EUR": 2, "JPY": 0}
-CURRENCIES_BY_NUMBER = {978: "EUR", 392: "JPY"}
+TABLE_PATH = Path(__file__).parents[3] / "docs" / "currencies.csv"
+ROWS = list(csv.DictReader(TABLE_PATH.read_text().splitlines()))
+DECIMAL_COUNTS = {row["code"]: int(row["decimals"]) for row in ROWS}
+CURRENCIES_BY_NUMBER = {int(row["number"]): row["code"] for row in ROWS}
+WORKLOAD_CURRENCIES = ("EUR", "JPY")
 
 
 def format_amount(minor_units: int, currency: str) -> str:

@@ -231,10 +231,9 @@ impl Scenario {
 
 /// Returns the ISO 4217 number of decimals of the currency `code`.
 pub(crate) fn get_currency_decimals(code: &str) -> Result<u32> {
-    let decimals = iso_currency::Currency::from_code(code).and_then(|currency| currency.exponent());
-    decimals
-        .map(u32::from)
-        .with_context(|| format!("currency {code:?} is not an ISO 4217 code with a minor unit"))
+    let currency: zledger_types::Currency =
+        code.parse().with_context(|| format!("currency {code:?}"))?;
+    Ok(currency.decimal_count())
 }
 
 fn overlay_keys<T: Serialize + DeserializeOwned>(current: &T, changes: &toml::Table) -> Result<T> {

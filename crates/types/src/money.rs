@@ -1,12 +1,13 @@
 //! Currencies, and amounts in integer minor units.
 
+mod table;
+
 use std::fmt;
 use std::str::FromStr;
-use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-/// An ISO 4217 currency that has a defined number of decimals, encoded as its numeric code.
+/// A currency of the published table, encoded as its ISO 4217 number.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "u16", try_from = "u16")]
 pub struct Currency(u16);
@@ -14,12 +15,12 @@ pub struct Currency(u16);
 impl Currency {
     /// The three-letter code.
     pub fn code(self) -> &'static str {
-        self.to_iso().code()
+        self.get_row().code
     }
 
     /// The number of decimals.
     pub fn decimal_count(self) -> u32 {
-        self.to_iso().exponent().expect("checked at construction").into()
+        self.get_row().decimal_count
     }
 
     /// Formats `minor_units` with exactly [`Self::decimal_count`] decimals.
@@ -57,13 +58,8 @@ impl Currency {
         }
     }
 
-    fn from_iso(currency: Option<iso_currency::Currency>) -> Result<Self, UnknownCurrency> {
-        let currency = currency.filter(|currency| currency.exponent().is_some());
-        currency.map(|currency| Self(currency.numeric())).ok_or(UnknownCurrency)
-    }
-
-    fn to_iso(self) -> iso_currency::Currency {
-        iso_currency::Currency::from_numeric(self.0).expect("checked at construction")
+    fn get_row(self) -> table::Row {
+        table::find_row(self.0).expect("checked at construction")
     }
 }
 
@@ -77,13 +73,7 @@ impl TryFrom<u16> for Currency {
     type Error = UnknownCurrency;
 
     fn try_from(numeric_code: u16) -> Result<Self, UnknownCurrency> {
-        // Every decoded transfer is checked, and the library's search mispredicts its branches.
-        static IS_USABLE: LazyLock<[bool; 1000]> = LazyLock::new(|| {
-            let find = |code| Currency::from_iso(iso_currency::Currency::from_numeric(code));
-            std::array::from_fn(|code| find(code as u16).is_ok())
-        });
-        let is_usable = IS_USABLE.get(usize::from(numeric_code)) == Some(&true);
-        is_usable.then_some(Self(numeric_code)).ok_or(UnknownCurrency)
+        table::find_row(numeric_code).map(|_| Self(numeric_code)).ok_or(UnknownCurrency)
     }
 }
 
@@ -91,7 +81,7 @@ impl FromStr for Currency {
     type Err = UnknownCurrency;
 
     fn from_str(code: &str) -> Result<Self, UnknownCurrency> {
-        Self::from_iso(iso_currency::Currency::from_code(code))
+        table::find_number(code).map(Self).ok_or(UnknownCurrency)
     }
 }
 

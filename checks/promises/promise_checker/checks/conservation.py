@@ -5,7 +5,7 @@ from itertools import permutations, product
 from promise_checker.formats import FLOW_NAMES, TOTAL_NAMES
 from promise_checker.history import History
 from promise_checker.model import Model
-from promise_checker.money import DECIMAL_COUNTS, format_amount, parse_amount
+from promise_checker.money import WORKLOAD_CURRENCIES, format_amount, parse_amount
 from promise_checker.record import Json
 
 from .findings import Check, Findings
@@ -35,7 +35,7 @@ def check_conservation(history: History, model: Model, findings: Findings) -> No
     """A checkpoint's totals satisfy the equation, and are the sums of the replayed balances."""
     for exchange in history.checkpoint_reads:
         heights = get_heights(history, exchange.reply)
-        for currency in DECIMAL_COUNTS:
+        for currency in WORKLOAD_CURRENCIES:
             expected = _compute_totals(model, heights, currency)
             published = exchange.reply["totals"].get(currency)
             actual = {n: parse_amount(published[n], currency) if published else 0 for n in expected}
@@ -50,7 +50,7 @@ def check_consistent_cuts(history: History, model: Model, findings: Findings) ->
     for exchange in history.checkpoint_reads:
         heights = get_heights(history, exchange.reply)
         for source, destination in permutations(history.regions, 2):
-            rows = [_compute_flows(model, heights, source, destination, c) for c in DECIMAL_COUNTS]
+            rows = [_compute_flows(model, heights, source, destination, c) for c in WORKLOAD_CURRENCIES]
             counts = {name: sum(row[name][0] for row in rows) for name in FLOW_NAMES}
             resolved = counts["released"] + counts["refunded"]
             is_consistent = resolved <= counts["credited"] + counts["refused"] <= counts["sent"]
@@ -84,7 +84,7 @@ def check_reconciliation(history: History, model: Model, findings: Findings) -> 
         if not checkpoint or exchange.credential != "auditor":
             continue
         heights = get_heights(history, checkpoint)
-        channels = product(permutations(sorted(history.regions), 2), DECIMAL_COUNTS)
+        channels = product(permutations(sorted(history.regions), 2), WORKLOAD_CURRENCIES)
         rows = [_build_row(model, heights, *channel, currency) for channel, currency in channels]
         expected = [row for row in rows if row["sent"]["count"]]
         actual = sorted(

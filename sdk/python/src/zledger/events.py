@@ -6,8 +6,7 @@ from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from uuid import UUID
 
-from iso4217 import Currency
-
+from ._currencies import CURRENCIES
 from ._encoding import Reader
 from .errors import InvalidReceiptError
 from .models import Status
@@ -16,11 +15,6 @@ MAX_MINOR_UNITS = 10**18
 ACCOUNT_NUMBER_LIMIT = 10**14
 REGION_LIMIT = 8
 EPOCH = datetime.fromtimestamp(0, UTC)
-CURRENCIES: Mapping[int, tuple[str, int]] = {
-    currency.number: (currency.code, currency.exponent)
-    for currency in Currency
-    if currency.exponent is not None
-}
 REASONS = (
     "insufficient_funds",
     "account_not_found",
@@ -119,7 +113,7 @@ class EventDecoder:
 
     def _read_currency(self) -> tuple[str, int]:
         if (number := self._reader.read_integer(16)) not in CURRENCIES:
-            raise InvalidReceiptError(f"the iso4217 package has no currency {number}")
+            raise InvalidReceiptError(f"the currency table has no number {number}")
         return CURRENCIES[number]
 
     def _read_account(self) -> str:
