@@ -67,9 +67,9 @@ impl LinkMonitor {
         (!self.samples.is_empty()).then_some(self.median_rtt_ms)
     }
 
-    /// Returns how many holds may be sent, or `None` if there is no limit.
-    pub fn get_send_limit(&self) -> Option<u64> {
-        (self.state.mode == LinkMode::Autonomous).then_some(self.state.target_count)
+    /// Includes the changes that are proposed and not yet committed.
+    pub fn state(&self) -> LinkState {
+        self.state
     }
 
     /// Gives a new session the whole silence timeout for its first probe reply.

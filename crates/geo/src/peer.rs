@@ -7,11 +7,11 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView,
-    Stream,
+    CertifiedHead, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView, Stream,
 };
 
 use crate::GatewayStore;
+use crate::flush::FlushExtent;
 use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
 use crate::lag::LagDetector;
 use crate::link::LinkMonitor;
@@ -40,8 +40,7 @@ pub(crate) struct Peer {
     holds: StreamReceiver,
     outcomes: StreamReceiver,
     throttle: DrainThrottle,
-    /// A flush's target count, and the size of the smallest known tree of holds that covers it.
-    flush_extent: (u64, u64),
+    flush_extent: FlushExtent,
     session: Option<Session>,
 }
 
@@ -88,7 +87,7 @@ impl Peer {
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
             throttle: DrainThrottle::default(),
-            flush_extent: (0, 0),
+            flush_extent: FlushExtent::default(),
             session: None,
         }
     }
@@ -175,15 +174,17 @@ impl Peer {
             self.link.set_settings(settings);
         }
         let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
-        let view = &view.peers[self.id.index()];
+        let (region_view, view) = (view, &view.peers[self.id.index()]);
         if let Some(state) = self.link.poll_state(now, view) {
             tracing::info!(peer = %self.id, ?state, "link state changed");
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
-        // The state machine ignores an outcome of a hold that is not sealed.
+        self.flush_extent.handle_state(self.link.state(), region_view, self.id);
+        // The state machine ignores an outcome of a hold whose parcel is open.
         let own_head = cut.get_head(self.region);
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
-        self.outcomes.poll_deliveries(now, view, sealed_count, store, heads, outputs)?;
+        let closed_count = sealed_count.min(region_view.channels[self.id.index()].closed_count);
+        self.outcomes.poll_deliveries(now, view, closed_count, store, heads, outputs)?;
         let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
         self.holds.poll_deliveries(now, view, max_sequence, store, heads, outputs)
     }
@@ -209,7 +210,8 @@ impl Peer {
         for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
         }
-        let can_send_holds = self.link.get_send_limit().is_none() && !senders.holds.is_backlogged();
+        let can_send_holds =
+            self.link.state().get_send_limit().is_none() && !senders.holds.is_backlogged();
         let load = LinkLoad { can_send_holds, is_lagging: *is_lagging };
         senders.heads.poll_messages(now, cut, load, store, outputs)
     }
@@ -226,9 +228,7 @@ impl Peer {
         let summary = &head.channels[self.id.index()];
         let outcome_count = summary.outcomes.size;
         senders.outcomes.poll_ranges(now, (outcome_count, outcome_count), store, outputs)?;
-        let end_index = self.link.get_send_limit().map_or(summary.holds.size, |target_count| {
-            find_flush_end(&mut self.flush_extent, target_count, summary)
-        });
+        let end_index = self.flush_extent.poll_end_index(head, self.id);
         senders.holds.poll_ranges(now, (end_index, summary.holds.size), store, outputs)
     }
 
@@ -260,16 +260,4 @@ impl Peer {
             outputs.send(self.id, Lane::Control, &Message::Status(status));
         }
     }
-}
-
-/// Converts a flush's `target_count` of holds into a count of parcels, without reading them: the
-/// first head that covers the target fixes the `extent`.
-fn find_flush_end(extent: &mut (u64, u64), target_count: u64, summary: &ChannelSummary) -> u64 {
-    if target_count <= summary.resolved_count {
-        return 0;
-    }
-    if extent.0 != target_count && summary.sent_count >= target_count {
-        *extent = (target_count, summary.holds.size);
-    }
-    if extent.0 == target_count { extent.1.min(summary.holds.size) } else { summary.holds.size }
 }

@@ -11,7 +11,7 @@ use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
     ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
-    OutgoingCursors, PeerView, Refusal, RegionId, Stream, Transfer,
+    OutgoingCursors, PeerView, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
 };
 
 use crate::bank_counters::BankCounters;
@@ -68,6 +68,7 @@ impl Channel {
         ChannelView {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
+            closed_count: self.open_holds.first_sequence,
             buffered_counts: self.banks.list_open_counts().collect(),
         }
     }
@@ -212,9 +213,11 @@ impl Channel {
         Ok(CommandResult::Resolved(refunded))
     }
 
-    /// Closes both open parcels, so that the trees cover every counter.
-    pub fn seal(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        if !self.open_holds.transfers.is_empty() {
+    /// Closes the open parcels, so that the trees cover everything that may be sent.
+    pub fn seal(&mut self, version: ProtocolVersion, outbox: &mut impl Outbox) -> io::Result<()> {
+        let send_limit = self.view.link.get_send_limit().filter(|_| version >= ProtocolVersion::V2);
+        let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
+        if can_be_sent && !self.open_holds.transfers.is_empty() {
             self.close_holds(outbox)?;
         }
         if self.open_outcomes.count > 0 {

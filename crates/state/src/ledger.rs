@@ -246,7 +246,8 @@ impl Ledger {
     }
 
     fn seal(&mut self, outbox: &mut impl Outbox) -> io::Result<Seal> {
-        self.relations.channels.iter_mut().try_for_each(|channel| channel.seal(outbox))?;
+        let version = self.relations.administration.protocol_version;
+        self.relations.channels.iter_mut().try_for_each(|channel| channel.seal(version, outbox))?;
         let (height, accounts) = (self.height(), self.books.accounts.seal());
         let previous_height = std::mem::replace(&mut self.chain.sealed_height, height);
         if !accounts.is_empty() {

@@ -2,7 +2,8 @@
 //!
 //! Each stream is an RFC 6962 tree whose leaves are *parcels*: runs of consecutive holds or
 //! outcomes. A parcel closes at a seal or when it is full, so every replica forms the same
-//! parcels, and a head's tree sizes cover all of its counters.
+//! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
+//! may not send it, so an outage stores full parcels however slowly its holds arrive.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -30,6 +30,13 @@ pub struct LinkState {
     pub autonomous_entries: u64,
 }
 
+impl LinkState {
+    /// Returns how many holds may be sent, or `None` if there is no limit.
+    pub fn get_send_limit(&self) -> Option<u64> {
+        (self.mode == LinkMode::Autonomous).then_some(self.target_count)
+    }
+}
+
 /// Thresholds and limits of the links to other regions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

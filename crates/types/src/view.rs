@@ -83,6 +83,8 @@ pub struct ChannelView {
     pub flows: BTreeMap<Currency, Flows>,
     /// The index of the hold parcel that contains the oldest unresolved hold, or the next hold.
     pub resolving_index: u64,
+    /// The number of holds in closed parcels.
+    pub closed_count: u64,
     /// The number of unresolved holds of each bank that has any.
     pub buffered_counts: Vec<(BankId, u64)>,
 }

@@ -20,6 +20,8 @@ pub struct Channel {
     pub resolved_count: u64,
     pub decided_count: u64,
     pub is_stopped: bool,
+    /// While the link is autonomous, the number of holds that it may send.
+    pub send_limit: Option<u64>,
     flows: BTreeMap<Currency, Flows>,
     anchor: Anchor,
     hold_tree: Frontier,
@@ -110,9 +112,15 @@ impl Channel {
         Ok(transfer)
     }
 
-    /// Closes the open parcels, as a seal does.
-    pub fn close_parcels(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
-        if !self.open_holds.transfers.is_empty() {
+    /// Closes the open parcels. With `keeps_unsendable`, holds that are all beyond the send limit
+    /// stay open.
+    pub fn close_parcels(
+        &mut self,
+        keeps_unsendable: bool,
+        spill: &mut ChannelSpill,
+    ) -> io::Result<()> {
+        let is_unsendable = self.send_limit.is_some_and(|it| it <= self.open_holds.first_sequence);
+        if !(self.open_holds.transfers.is_empty() || keeps_unsendable && is_unsendable) {
             self.close_holds(spill)?;
         }
         if self.open_decisions.is_empty() { Ok(()) } else { self.close_decisions(spill) }

@@ -5,7 +5,8 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminContext, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash,
-    Head, LedgerTime, Membership, Outcome, Reason, RegionId, Request, Transfer, get_unix_ms,
+    Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion, Reason, RegionId, Request,
+    Transfer, get_unix_ms,
 };
 
 use super::accounts::Accounts;
@@ -82,11 +83,15 @@ impl Machine {
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
     }
 
-    pub fn close_parcels(&mut self, spill: &mut Spill) -> std::io::Result<()> {
+    pub fn close_parcels(
+        &mut self,
+        keeps_unsendable: bool,
+        spill: &mut Spill,
+    ) -> std::io::Result<()> {
         self.channels
             .iter_mut()
             .zip(&mut spill.channels)
-            .try_for_each(|(it, files)| it.close_parcels(files))
+            .try_for_each(|(it, files)| it.close_parcels(keeps_unsendable, files))
     }
 
     fn append_header(&mut self, header: &BlockHeader) -> Result<(), Fault> {
@@ -111,7 +116,7 @@ impl Machine {
 
     /// Returns the hash of the head.
     fn seal_block(&mut self, spill: &mut Spill) -> Result<Hash, Fault> {
-        self.close_parcels(spill)?;
+        self.close_parcels(self.administration.protocol_version >= ProtocolVersion::V2, spill)?;
         if std::mem::take(&mut self.accounts.is_changed) {
             self.accounts_height = self.headers.size();
         }
@@ -287,9 +292,12 @@ impl Machine {
                 })?;
                 genesis.add_member_set(endorsed).map_err(|error| Fault::Rule(error.to_string()))?;
             }
-            Control::SetLinkState(..)
-            | Control::SetGlobalBase(_)
-            | Control::SetReadableCheckpoint(_) => {}
+            Control::SetLinkState(peer, state) => {
+                let peer = self.require_peer(*peer)?;
+                let is_autonomous = state.mode == LinkMode::Autonomous;
+                self.channels[peer].send_limit = is_autonomous.then_some(state.target_count);
+            }
+            Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())
     }

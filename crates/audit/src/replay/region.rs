@@ -38,7 +38,7 @@ impl Format for RegionState {
     const TAG: Tag = Tag::ReplayState;
 
     fn get_version(&self) -> ProtocolVersion {
-        self.machine.administration.protocol_version
+        ProtocolVersion::V2
     }
 }
 
@@ -59,7 +59,7 @@ impl RegionReplay {
     ) -> io::Result<Self> {
         fs::create_dir_all(&directory).map_err(|error| add_path(&directory, error))?;
         let path = directory.join(STATE_FILE_NAME);
-        let saved = path.try_exists()?.then(|| load_state(&path)).transpose()?;
+        let saved = path.try_exists()?.then(|| load_state(&path)).transpose()?.flatten();
         let state = match saved.filter(|state| state.export == *export) {
             Some(state) => state,
             None => {
@@ -132,7 +132,7 @@ impl RegionReplay {
                 key.id, key.bank
             )));
         }
-        machine.close_parcels(&mut self.spill)?;
+        machine.close_parcels(false, &mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state()?)
     }
@@ -153,12 +153,16 @@ impl RegionReplay {
     }
 }
 
-fn load_state(path: &Path) -> io::Result<RegionState> {
+/// Returns `None` for a state of version 1, which lacks the send limits. The replay then starts again.
+fn load_state(path: &Path) -> io::Result<Option<RegionState>> {
     let (file, mut offset) = (RecordFile::open_for_read(path, fs::metadata(path)?.len())?, 0);
-    let state = RegionState::decode(&file.read_record(&mut offset)?);
-    let mut state = state.map_err(|error| add_path(path, error.into()))?;
+    let record = file.read_record(&mut offset)?;
+    if ProtocolVersion::of_encoding(&record) == ProtocolVersion::V1 {
+        return Ok(None);
+    }
+    let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
     let accounts =
         flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
-    Ok(state)
+    Ok(Some(state))
 }

@@ -60,7 +60,7 @@ impl Trace {
         self.holds.push_back((time_ms, now.unix_ms));
         self.peer.sent_count += 1;
         if rtt_ms.is_some() {
-            let count = self.monitor.get_send_limit().unwrap_or(self.peer.sent_count);
+            let count = self.monitor.state().get_send_limit().unwrap_or(self.peer.sent_count);
             self.resolutions.push_back((time_ms + FINALITY_MS, count));
         }
         while let Some((_, count)) = self.resolutions.pop_front_if(|(due, _)| *due <= time_ms) {

@@ -300,7 +300,10 @@ impl Batcher {
             _ => Unsealed::Events,
         });
         let commands = block.commands.iter().map(|command| match command {
-            Command::DeliverHolds(..) => Unsealed::Parcels,
+            // A link that starts to send needs a seal, which closes its open parcel.
+            Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
+                Unsealed::Parcels
+            }
             Command::DeliverOutcomes(..) => Unsealed::Events,
             Command::Control(_) => Unsealed::Nothing,
         });

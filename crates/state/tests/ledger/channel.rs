@@ -54,6 +54,33 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
 }
 
 #[test]
+fn outage_stores_full_parcels_however_often_it_seals() {
+    let mut a = TestRegion::new(A, &[1000]);
+    let set_link = |a: &mut TestRegion, mode, target_count| {
+        let state = LinkState { mode, target_count, ..LinkState::default() };
+        a.apply(Command::Control(Control::SetLinkState(B, state)));
+        a.seal();
+    };
+    let list_sizes = |a: &TestRegion| {
+        let deliveries = a.list_deliveries(B, Stream::Holds);
+        Vec::from_iter(deliveries.iter().map(Command::get_weight))
+    };
+    set_link(&mut a, LinkMode::Autonomous, 0);
+    for _ in 0..600 {
+        send(&mut a, 0, 1);
+        a.seal();
+    }
+    assert_eq!(list_sizes(&a), [256, 256]);
+    set_link(&mut a, LinkMode::Autonomous, 512);
+    assert_eq!(list_sizes(&a), [256, 256]);
+    set_link(&mut a, LinkMode::Autonomous, 513);
+    assert_eq!(list_sizes(&a), [256, 256, 88]);
+    send(&mut a, 0, 1);
+    set_link(&mut a, LinkMode::Reconciling, 601);
+    assert_eq!(list_sizes(&a), [256, 256, 88, 1]);
+}
+
+#[test]
 fn only_the_destination_applies_the_deadline() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     let transfer = create_transfer(create_id(A, 0), create_id(B, 0), 100);

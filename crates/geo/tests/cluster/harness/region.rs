@@ -7,9 +7,9 @@ use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, Amount, BankId, Block, CertifiedHead, Command, Currency, Cut, Genesis, Head,
-    LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer, SupplyChange, Transfer,
-    TransferId, Tree,
+    AccountId, Amount, BankId, Block, CertifiedHead, Command, Control, Currency, Cut, Genesis,
+    Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer, SupplyChange,
+    Transfer, TransferId, Tree,
 };
 
 use super::history::{History, ParcelEdit};
@@ -145,7 +145,12 @@ impl Region {
         let commands: Vec<_> = self.pending.commands.extract_if(.., is_included).collect();
         let requests = std::mem::take(&mut self.pending.requests);
         self.has_open_parcels |= !requests.is_empty()
-            || commands.iter().any(|command| matches!(command, Command::DeliverHolds(..)));
+            || commands.iter().any(|command| {
+                matches!(
+                    command,
+                    Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..))
+                )
+            });
         let interval_ms =
             if self.has_open_parcels { BUSY_SEAL_INTERVAL_MS } else { IDLE_SEAL_INTERVAL_MS };
         let is_sealed = now.monotonic_ms() - self.sealed_at_ms >= interval_ms;
