@@ -34,6 +34,11 @@ type trustRoot struct {
 		Banks       []uint16
 		ReplicaKeys []hexHash `json:"replica_keys"`
 	}
+	Credentials []struct {
+		ID          hexHash
+		Principal   string
+		ExpiresAtMs int `json:"expires_at_ms"`
+	}
 	ledgerID tlog.Hash
 	sets     map[region][]memberSet
 }
@@ -56,6 +61,15 @@ func parseTrustRoot(data []byte) (*trustRoot, error) {
 		appendInteger(len(info.ReplicaKeys))
 		for _, key := range info.ReplicaKeys {
 			fields = append(fields, key[:]...)
+		}
+	}
+	if root.Version >= 2 {
+		appendInteger(len(root.Credentials))
+		for _, credential := range root.Credentials {
+			fields = append(fields, credential.ID[:]...)
+			appendInteger(len(credential.Principal))
+			fields = append(fields, credential.Principal...)
+			appendInteger(credential.ExpiresAtMs)
 		}
 	}
 	root.ledgerID = computeHash(genesis{encoding: fields})

@@ -130,6 +130,14 @@ type adminAction struct {
 
 	ActivateProtocolVersion *activation `version:"2"`
 	ResetTime               *struct{}   `version:"2"`
+
+	RecordInitialCredentials *[]initialCredential `version:"2"`
+}
+
+type initialCredential struct {
+	ID          [32]byte
+	Principal   string
+	ExpiresAtMs uint64
 }
 
 type activation struct{ Version uint8 }

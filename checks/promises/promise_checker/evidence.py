@@ -45,6 +45,12 @@ class TrustRoot:
             name, banks = region["name"].encode(), region["banks"]
             fields += [encode_integer(len(name)), name, *map(encode_integer, [len(banks), *banks])]
             fields += [encode_integer(len(keys[region["name"]])), *keys[region["name"]]]
+        if (credentials := document.get("credentials")) is not None:
+            fields.append(encode_integer(len(credentials)))
+            for credential in credentials:
+                role = credential["principal"].encode()
+                fields += [bytes.fromhex(credential["id"]), encode_integer(len(role)), role]
+                fields.append(encode_integer(credential["expires_at_ms"]))
         self.ledger_id = hash_value(GENESIS_TAG, b"".join(fields), document["version"])
         self._chains = {
             name: [MemberSet(name, 0, b"", 0, dict(enumerate(items)), self.ledger_id, [])]

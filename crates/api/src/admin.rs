@@ -59,6 +59,12 @@ pub enum AdminAction {
         /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
         credential: String,
     },
+    /// Lists the credentials that were generated with a ledger of protocol version 1. From then on,
+    /// only listed credentials and replicas work in this region. The sender must be listed.
+    RecordInitialCredentials {
+        /// Every initial credential that is to keep working.
+        credentials: Vec<InitialCredential>,
+    },
     /// Changes the bank directory, in all of these ways or in none. Every change but `add_bank`
     /// needs the treasury's credential.
     ChangeDirectory {
@@ -105,6 +111,19 @@ pub enum AdminAction {
         #[schema(minimum = 2, maximum = 255)]
         version: u8,
     },
+}
+
+/// A credential that was generated together with the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InitialCredential {
+    /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
+    pub credential: String,
+    /// Its role: `bank-N`, `treasury`, `operator` or `auditor`.
+    pub principal: String,
+    /// When it expires.
+    #[schema(value_type = String, format = DateTime)]
+    pub expires_at: Timestamp,
 }
 
 /// A region's present settings.

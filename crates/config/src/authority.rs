@@ -30,7 +30,7 @@ const AUTHORITY_VALIDITY_DAYS: u16 = 3650;
 pub enum Subject<'a> {
     /// A client, which is valid once an operator has recorded it.
     Client(Principal),
-    /// A client that is generated together with the ledger, and needs no record.
+    /// A client that is generated together with the ledger.
     InitialClient(Principal),
     /// A replica.
     Replica {

@@ -14,6 +14,7 @@ mod files;
 mod identity;
 mod keys;
 pub mod layout;
+mod listing;
 mod provision;
 mod request;
 mod server_config;
@@ -33,9 +34,10 @@ pub use keys::{
     generate_signing_key, load_signing_key, load_signing_keys, load_trust_root, save_signing_key,
     save_signing_keys,
 };
+pub use listing::ListingRecord;
 pub use provision::{NewLedger, NewRegion};
 pub use request::{SigningRequest, create_client_request, create_replica_request};
 pub use server_config::{
     DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
 };
-pub use tls::{load_client_tls, load_server_tls, verify_certificate};
+pub use tls::{load_certificates, load_client_tls, load_server_tls, verify_certificate};

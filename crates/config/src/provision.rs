@@ -7,9 +7,9 @@ use zledger_types::{BankId, Genesis, GenesisError, Principal, PublicKey, Region,
 
 use crate::authority::{CertificateAuthority, Subject};
 use crate::cluster_file::{ClusterFile, RegionEntry};
-use crate::error::ConfigError;
+use crate::error::{ConfigError, PathContext};
 use crate::files::write_json;
-use crate::identity::get_credential_name;
+use crate::identity::{get_credential_name, read_client_identity};
 use crate::keys::{generate_signing_key, save_signing_key};
 use crate::layout::{
     CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, get_authority, get_client_credential,
@@ -37,6 +37,7 @@ pub(crate) enum ReplicaKeys {
 
 /// A validated ledger that is not yet on disk.
 pub struct NewLedger {
+    /// Without the credentials, which [`Self::save`] generates.
     genesis: Genesis,
     regions: Vec<NewRegion>,
     /// By region, then replica.
@@ -69,13 +70,15 @@ impl NewLedger {
     }
 
     /// Writes every key and certificate under `root`, and then the trust root. Client credentials
-    /// are generated only if the replicas' keys are.
+    /// are generated, and listed in the trust root, only if the replicas' keys are.
     pub fn save(&self, root: &Path) -> Result<(), ConfigError> {
         let authority = CertificateAuthority::create(&get_authority(root))?;
+        let mut credentials = Vec::new();
         if self.keys.iter().flatten().all(|keys| matches!(keys, ReplicaKeys::Generated(_))) {
             for principal in list_principals(self.regions.iter().flat_map(|region| &region.banks)) {
                 let output = get_client_credential(root, &get_credential_name(principal));
                 authority.issue_client(principal, &output)?;
+                credentials.push(read_client_identity(&output.certificate)?.into());
             }
         }
         for (NewRegion { name, replica_hosts, .. }, keys) in self.regions.iter().zip(&self.keys) {
@@ -94,7 +97,8 @@ impl NewLedger {
                 }
             }
         }
-        write_json(&root.join(TRUST_ROOT_FILE), &self.genesis)
+        let path = root.join(TRUST_ROOT_FILE);
+        write_json(&path, &self.genesis.clone().with_credentials(credentials).with_path(&path)?)
     }
 }
 

@@ -89,7 +89,8 @@ fn load_root_store(path: &Path) -> Result<Arc<RootCertStore>, ConfigError> {
     Ok(Arc::new(store))
 }
 
-pub(crate) fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
+/// Reads the PEM file at `path`, which must have at least one certificate.
+pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_file(path)?)
         .collect::<Result<_, _>>()
         .with_path(path)?;

@@ -76,6 +76,16 @@ pub struct Cluster {
     runtime: tokio::runtime::Runtime,
 }
 
+fn create_identity(principal: Principal) -> zledger_types::ClientIdentity {
+    let credential = zledger_types::CredentialId::from_public_key(principal.to_string().as_bytes());
+    zledger_types::ClientIdentity {
+        principal,
+        credential,
+        expires_at_ms: u64::MAX,
+        is_initial: true,
+    }
+}
+
 /// Returns the settings and identity with which every replica opens its directory.
 pub fn configure_replica(
     genesis: &Arc<Genesis>,
@@ -101,7 +111,12 @@ impl Cluster {
             banks: vec![BankId(u16::from(region) + 1)],
             replica_keys: (0..replica_count).map(|it| (&get_key(region, it)).into()).collect(),
         });
-        let genesis = Arc::new(Genesis::new(regions.collect()).unwrap());
+        let banks = (1..=region_count).map(|bank| Principal::Bank(BankId(bank.into())));
+        let principals =
+            banks.chain([Principal::Treasury, Principal::Operator, Principal::Auditor]);
+        let credentials = principals.map(|principal| create_identity(principal).into()).collect();
+        let genesis = Genesis::new(regions.collect()).unwrap().with_credentials(credentials);
+        let genesis = Arc::new(genesis.unwrap());
         let (clock_us, mut members) = (Arc::<AtomicU64>::default(), Vec::new());
         for region in genesis.region_ids() {
             for replica in 0..replica_count {
@@ -125,14 +140,7 @@ impl Cluster {
         principal: Principal,
         mut request: Request<Body>,
     ) -> (u16, Bytes) {
-        let (credential, expires_at_ms) = (Default::default(), u64::MAX);
-        let identity = zledger_types::ClientIdentity {
-            principal,
-            credential,
-            expires_at_ms,
-            is_initial: true,
-        };
-        request.extensions_mut().insert(identity);
+        request.extensions_mut().insert(create_identity(principal));
         let Member { router, replica, .. } = &mut self.members[index];
         let router = router.get_or_insert_with(|| {
             let backend = Arc::new(ServiceBackend {

@@ -32,6 +32,12 @@ pub trait Backend: Send + Sync + 'static {
     /// call for every request.
     fn get_administration(&self) -> Arc<Administration>;
 
+    /// Returns whether this replica's host consents to the unlisted operator `credential` recording
+    /// itself.
+    fn is_recovery_operator(&self, _credential: CredentialId) -> bool {
+        false
+    }
+
     /// Reads the region's settings, linearizably.
     fn read_settings(&self) -> impl Reply<RegionSettings>;
 

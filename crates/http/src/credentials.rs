@@ -1,4 +1,4 @@
-//! Refuses credentials that are revoked, or that no operator has recorded.
+//! Refuses credentials that are revoked, or that neither the trust root nor the chain lists.
 //!
 //! The check is repeated whenever a handler or a reply body is polled. A handler resumes from a
 //! ReadIndex or a commit only after the replica has executed everything before it, so even a replica
@@ -22,9 +22,10 @@ use zledger_types::{ClientIdentity, CredentialStatus, Principal};
 use crate::Backend;
 use crate::error::{Error, Result};
 
+/// These hold nothing about the ledger.
+const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 /// These hold only aggregates, and must answer on a replica that has no state to check against.
-const MONITORING_ROUTES: [&str; 5] =
-    ["/v1/status", "/metrics", "/healthz", "/readyz", "/openapi.json"];
+const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,6 +48,20 @@ impl<B: Backend> CredentialCheck<B> {
         self.get_status() == CredentialStatus::Revoked
     }
 
+    /// Fails unless the credential, an operator's, may record itself.
+    pub async fn require_admission(&self) -> Result<()> {
+        let administration = self.backend.read_settings().await?.administration;
+        let is_admitted = self.get_status() == CredentialStatus::Active
+            || administration.admits_unlisted_operator()
+            || self.backend.is_recovery_operator(self.identity.credential);
+        is_admitted.then_some(()).ok_or_else(|| {
+            let cause = "cannot record itself, because the region has an operator; if that one's \
+                         key is lost or expired, install this certificate as \
+                         recovery-operator.pem on the region's hosts";
+            self.create_refusal(ProblemCode::Forbidden, cause)
+        })
+    }
+
     /// Fails unless the credential is active. Only a current state can show that it is unrecorded.
     pub async fn require_active(&self) -> Result<()> {
         let mut status = self.get_status();
@@ -64,10 +79,12 @@ impl<B: Backend> CredentialCheck<B> {
         }
     }
 
-    /// Returns once the certificate has expired or is revoked, so that its connection can be closed.
+    /// Returns once the certificate has expired or lost its validity, so that its connection can be closed.
     pub async fn wait_until_invalid(self) {
         let expiry = SystemTime::UNIX_EPOCH + Duration::from_millis(self.identity.expires_at_ms);
-        while !self.is_revoked() && SystemTime::now() <= expiry {
+        let mut was_active = false;
+        while !self.has_become_invalid(was_active) && SystemTime::now() <= expiry {
+            was_active |= self.is_active();
             tokio::time::sleep(CONNECTION_CHECK_INTERVAL).await;
         }
     }
@@ -75,7 +92,9 @@ impl<B: Backend> CredentialCheck<B> {
     pub fn select_rule(&self, route: &str, method: &Method) -> RouteRule {
         let is_own_command =
             route == COMMAND_ROUTE && self.identity.principal == Principal::Operator;
-        let may_be_unrecorded = is_own_command || MONITORING_ROUTES.contains(&route);
+        let may_be_unrecorded = is_own_command
+            || OPEN_ROUTES.contains(&route)
+            || (MONITORING_ROUTES.contains(&route) && !self.can_refuse_monitoring());
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
     }
 
@@ -90,8 +109,8 @@ impl<B: Backend> CredentialCheck<B> {
         {
             return error.into_response();
         }
-        let mut handler = pin!(handler);
-        let response = poll_fn(|context| match self.is_revoked() {
+        let (mut handler, was_active) = (pin!(handler), !may_be_unrecorded || self.is_active());
+        let response = poll_fn(|context| match self.has_become_invalid(was_active) {
             true => Poll::Ready(None),
             false => handler.as_mut().poll(context).map(Some),
         });
@@ -107,7 +126,21 @@ impl<B: Backend> CredentialCheck<B> {
     }
 
     fn get_status(&self) -> CredentialStatus {
-        self.backend.get_administration().credentials.get_status(&self.identity)
+        self.backend.get_administration().get_credential_status(&self.identity)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.get_status() == CredentialStatus::Active
+    }
+
+    /// An initial credential also becomes invalid when the enforcement starts without it.
+    fn has_become_invalid(&self, was_active: bool) -> bool {
+        if was_active { !self.is_active() } else { self.is_revoked() }
+    }
+
+    fn can_refuse_monitoring(&self) -> bool {
+        self.backend.get_administration().is_listing_enforced()
+            && self.backend.get_status().waiting_for.is_none()
     }
 
     fn create_refusal(&self, code: ProblemCode, cause: &str) -> Error {
@@ -131,7 +164,7 @@ impl<B: Backend> HttpBody for RevocableBody<B> {
         context: &mut Context<'_>,
     ) -> Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
-        match self.check.is_revoked() {
+        match self.check.has_become_invalid(true) {
             true => Poll::Ready(Some(Err(axum::Error::new("the credential was revoked")))),
             false => frame,
         }

@@ -1,6 +1,6 @@
 //! The middleware around every route: limits on the way in, metrics and headers on the way out.
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
@@ -18,6 +18,7 @@ use zledger_types::{ClientIdentity, Principal};
 use crate::{
     Backend,
     admission::Permit,
+    cancellation::{run_inline, run_spawned},
     credentials::CredentialCheck,
     error::{Error, Result},
     fair_queue::run_as_caller,
@@ -27,29 +28,8 @@ use crate::{
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A handler that runs to its end even if its client cancels the request. The replica's queues
-/// still hold the work, so releasing its permit early would let a retry storm grow them.
-struct Uncancellable(Option<Pin<Box<dyn Future<Output = Response> + Send>>>);
-
-impl Uncancellable {
-    async fn run(handler: impl Future<Output = Response> + Send + 'static) -> Response {
-        let mut this = Self(Some(Box::pin(handler)));
-        let response = this.0.as_mut().expect("just stored").await;
-        this.0 = None;
-        response
-    }
-}
-
-impl Drop for Uncancellable {
-    fn drop(&mut self) {
-        if let (Some(handler), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
-            && !std::thread::panicking()
-        {
-            runtime.spawn(handler);
-        }
-    }
-}
+/// A larger body can list enough ids for its handler to block a thread.
+const MAX_INLINE_BODY_BYTES: usize = 1024;
 
 pub(crate) async fn guard_request<B: Backend>(
     State(service): State<Arc<Service<B>>>,
@@ -64,11 +44,13 @@ pub(crate) async fn guard_request<B: Backend>(
         Ok((identity, permit, bytes)) => {
             let check = CredentialCheck { backend: service.backend.clone(), identity };
             let rule = check.select_rule(route, &parts.method);
+            let is_large = bytes.len() > MAX_INLINE_BODY_BYTES;
             let mut request = Request::from_parts(parts, bytes.into());
             request.extensions_mut().insert(identity.principal);
             let handler =
                 run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
-            Uncancellable::run(async { attach_permit(handler.await, permit).await }).await
+            let handler = async { attach_permit(handler.await, permit).await };
+            if is_large { run_spawned(handler).await } else { run_inline(handler).await }
         }
         Err(error) => {
             discard_body(&parts, body);

@@ -3,29 +3,29 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
-use futures_util::future::OptionFuture;
+use futures_util::{TryFutureExt, future::OptionFuture};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
     service::TowerToHyperService,
 };
 use rustls::pki_types::CertificateDer;
-use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore, watch},
-    task::JoinSet,
-    time::{sleep, timeout},
-};
-use tokio_rustls::TlsAcceptor;
+use tokio::{net::TcpListener, sync::watch, task::JoinSet, time::sleep};
 use zledger_types::{ClientIdentity, Genesis, Principal};
 
 use crate::{
-    Backend, admission::FairPool, credentials::CredentialCheck, pools, routes, service::Service,
+    Backend,
+    admission::FairPool,
+    credentials::CredentialCheck,
+    handshakes::{HandshakeListener, PendingConnection},
+    pools, routes,
+    service::Service,
+    write_timeout::{StreamExecutor, TimedBody, run_with_write_timeout},
 };
 
 const MAX_CONNECTIONS: usize = 8192;
-const MAX_PENDING_HANDSHAKES: usize = 1024;
+const MAX_PENDING_HANDSHAKES: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ pub async fn serve_until(
     let ServeOptions { mut tls, identify, genesis, api_urls } = options;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = Arc::new(Acceptor {
-        tls: TlsAcceptor::from(Arc::new(tls)),
+        tls: Arc::new(tls),
         identify,
         http: configure_http(),
         router: create_router(backend.clone(), genesis, api_urls),
@@ -82,14 +82,14 @@ async fn accept_connections<B: Backend>(
     acceptor: &Arc<Acceptor<B>>,
     tasks: &mut JoinSet<()>,
 ) {
-    let handshakes = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    let mut listener = HandshakeListener::new(listener, MAX_PENDING_HANDSHAKES, HANDSHAKE_TIMEOUT);
     loop {
-        let handshake = handshakes.clone().acquire_owned().await.expect("never closed");
-        match listener.accept().await {
-            Ok((stream, address)) => {
-                let acceptor = acceptor.clone();
+        match listener.accept_connection().await {
+            Ok(pending) => {
+                let (acceptor, address) = (acceptor.clone(), pending.address);
                 tasks.spawn(async move {
-                    if let Err(error) = acceptor.serve_connection(stream, handshake).await {
+                    let connection = run_with_write_timeout(acceptor.serve_connection(pending));
+                    if let Some(Err(error)) = connection.await {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
                 });
@@ -115,37 +115,32 @@ pub fn create_router(
 struct Acceptor<B> {
     backend: Arc<B>,
     is_stopping: watch::Sender<bool>,
-    tls: TlsAcceptor,
+    tls: Arc<rustls::ServerConfig>,
     identify: Identify,
-    http: Builder<TokioExecutor>,
+    http: Builder<StreamExecutor>,
     router: Router,
     connections: Arc<FairPool<Option<Principal>>>,
 }
 
 impl<B: Backend> Acceptor<B> {
-    async fn serve_connection(
-        &self,
-        stream: TcpStream,
-        handshake: OwnedSemaphorePermit,
-    ) -> Result<(), axum::BoxError> {
-        stream.set_nodelay(true)?;
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream)).await??;
-        drop(handshake);
+    async fn serve_connection(&self, pending: PendingConnection) -> Result<(), axum::BoxError> {
+        pending.stream.set_nodelay(true)?;
+        let stream = pending.complete_handshake(self.tls.clone()).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = certificate.and_then(|certificate| (self.identify)(certificate));
         let check =
             identity.map(|identity| CredentialCheck { backend: self.backend.clone(), identity });
-        // A revoked credential may connect to learn the cause, but not from its role's share.
+        // An invalid credential may connect to learn the cause, but not from its role's share.
+        let share = check.as_ref().filter(|it| it.is_active()).map(|it| it.identity.principal);
         let check = check.filter(|check| !check.is_revoked());
-        let permit =
-            self.connections.try_acquire(check.as_ref().map(|it| it.identity.principal), 1);
+        let permit = self.connections.try_acquire(share, 1);
         let _permit = permit.ok_or("the credential has too many open connections")?;
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request| {
             if let Some(identity) = identity {
                 request.extensions_mut().insert(identity);
             }
-            router.call(request)
+            router.call(request).map_ok(|response| response.map(TimedBody::new))
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut is_stopping = self.is_stopping.subscribe();
@@ -161,8 +156,8 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
-fn configure_http() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn configure_http() -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(StreamExecutor);
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
         .http2()

@@ -45,6 +45,11 @@ pub trait Ports {
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;
 
+    /// Returns whether the client of the request that the calling task handles has gone.
+    fn is_request_cancelled() -> bool {
+        false
+    }
+
     /// Like [`Self::run_blocking`], at a priority below that of a local transfer's threads.
     fn run_at_low_priority<T: Send>(
         &self,

@@ -29,7 +29,7 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
     }
 
     fn get_host_status(&self) -> HostStatus {
-        self.host.get_status(&self.service.get_administration().credentials)
+        self.host.get_status(&self.service.get_administration())
     }
 
     fn get_leader(&self) -> Option<u8> {
@@ -38,6 +38,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn get_administration(&self) -> Arc<Administration> {
         self.service.get_administration()
+    }
+
+    fn is_recovery_operator(&self, credential: CredentialId) -> bool {
+        self.host.is_recovery_operator(credential)
     }
 
     fn read_settings(&self) -> impl Reply<RegionSettings> {

@@ -1,20 +1,25 @@
 //! The part of the status that the process knows and the replica's actors do not.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use zledger_config::{ServerConfig, read_certificate_expiry};
+use zledger_config::{ServerConfig, read_certificate_expiry, read_client_identity};
 use zledger_types::{
-    ClientIdentity, CredentialId, Credentials, HostStatus, MAX_CREDENTIAL_COUNT, Principal,
-    RegionId,
+    Administration, ClientIdentity, CredentialId, Credentials, HostStatus, MAX_CREDENTIAL_COUNT,
+    Principal, RegionId,
 };
 use zledger_wan::Wan;
+
+/// The certificate of the operator that may record itself. It is next to the signing key.
+const RECOVERY_OPERATOR_FILE: &str = "recovery-operator.pem";
 
 /// Reports the certificates and the transport of a replica process. The default has neither.
 #[derive(Default)]
 pub struct HostMonitor {
     wan: Option<Wan>,
     certificate_expiries: Vec<(&'static str, u64)>,
+    recovery_operator_path: Option<PathBuf>,
     pub(crate) credentials: CredentialMonitor,
 }
 
@@ -25,14 +30,28 @@ impl HostMonitor {
             ("authority", read_certificate_expiry(&config.ca_certificate)?),
             ("replica", read_certificate_expiry(&config.certificate)?),
         ];
-        Ok(Self { wan: Some(wan), certificate_expiries, credentials: CredentialMonitor::default() })
+        Ok(Self {
+            wan: Some(wan),
+            certificate_expiries,
+            recovery_operator_path: Some(config.signing_key.with_file_name(RECOVERY_OPERATOR_FILE)),
+            credentials: CredentialMonitor::default(),
+        })
     }
 
-    pub(crate) fn get_status(&self, credentials: &Credentials) -> HostStatus {
+    /// Reads the file at each call, so that installing it needs no restart.
+    pub(crate) fn is_recovery_operator(&self, credential: CredentialId) -> bool {
+        let identity = self.recovery_operator_path.as_deref().map(read_client_identity);
+        matches!(identity, Some(Ok(identity)) if identity.credential == credential)
+    }
+
+    pub(crate) fn get_status(&self, administration: &Administration) -> HostStatus {
+        if administration.is_listing_enforced() {
+            self.credentials.lock_identities().clear();
+        }
         let links = self.wan.iter().flat_map(Wan::get_statistics);
         let receiving = links.filter(|link| link.session.is_some() || link.is_dialled);
         let mut certificate_expiries = self.certificate_expiries.clone();
-        certificate_expiries.extend(self.credentials.list_expiries(credentials));
+        certificate_expiries.extend(self.credentials.list_expiries(&administration.credentials));
         HostStatus {
             receiving_regions: receiving.map(|link| RegionId(link.region)).collect(),
             certificate_expiries,
@@ -42,8 +61,8 @@ impl HostMonitor {
 
 /// Finds the earliest expiry of each role's credentials.
 ///
-/// The chain has the expiry of a recorded credential. One that was generated with the ledger has no
-/// record, and is known once it has connected. A clone shares those.
+/// The trust root or the chain has the expiry of a listed credential. Until the listing is enforced,
+/// an initial one is known once it has connected. A clone shares those.
 #[derive(Clone, Default)]
 pub(crate) struct CredentialMonitor {
     initial_identities: Arc<Mutex<BTreeMap<CredentialId, ClientIdentity>>>,

@@ -5,6 +5,7 @@
 //! API and the links to other regions have a runtime each, so that a replay delays no request.
 
 mod attestation;
+mod authenticator;
 mod backend;
 mod directory;
 mod disk_failure;

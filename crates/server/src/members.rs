@@ -1,8 +1,7 @@
 //! Makes the transports and the key file follow the member sets that the replica has executed.
 //!
-//! A port refuses a certificate whose index is *retired*, rather than one that is not known to be a
-//! member's: a replica that lags, or was wiped, must accept the newer leader that updates it. The
-//! certificate authority decides who may ask, and consensus alone decides who is counted.
+//! A replica that lags, or was wiped, must accept the newer leader that updates it. So a port does
+//! not require a known member: it requires a proof, which the [`Authenticator`] checks.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,6 +18,7 @@ use zledger_types::{
 };
 use zledger_wan::{PeerReplica, RegionDirectory, Wan};
 
+use crate::authenticator::Authenticator;
 use crate::ports::ServerPorts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,6 +42,13 @@ impl PeerDirectory {
 
     pub fn is_retired(&self, replica: u8) -> bool {
         self.membership.history.is_retired(self.membership.region, replica)
+    }
+
+    pub fn check_not_retired(&self, replica: u8) -> io::Result<()> {
+        match self.is_retired(replica) {
+            true => Err(io::Error::other(format!("replica {replica} was removed from the region"))),
+            false => Ok(()),
+        }
     }
 
     /// Like [`Self::is_retired`], but also before the endorsement, which a removed replica may
@@ -74,11 +81,16 @@ impl PeerDirectory {
 pub(crate) struct KeyFile {
     path: PathBuf,
     endpoints: Option<Endpoints>,
+    authenticator: Arc<Authenticator>,
 }
 
 impl KeyFile {
-    pub fn new(config: &ServerConfig) -> Self {
-        Self { path: config.signing_key.clone(), endpoints: config.advertise.clone() }
+    pub fn new(config: &ServerConfig, authenticator: Arc<Authenticator>) -> Self {
+        Self {
+            path: config.signing_key.clone(),
+            endpoints: config.advertise.clone(),
+            authenticator,
+        }
     }
 }
 
@@ -88,7 +100,9 @@ impl KeyStore for KeyFile {
     }
 
     fn save_keys(&self, keys: &[SigningKey]) -> io::Result<()> {
-        zledger_config::save_signing_keys(&self.path, keys).map_err(io::Error::other)
+        zledger_config::save_signing_keys(&self.path, keys).map_err(io::Error::other)?;
+        self.authenticator.set_keys(keys);
+        Ok(())
     }
 
     fn generate_key(&self) -> SigningKey {
@@ -107,12 +121,13 @@ pub(crate) struct MemberFollower {
     pub service: Service<ServerPorts>,
     pub peers: watch::Sender<PeerDirectory>,
     pub wan: Wan,
+    pub authenticator: Arc<Authenticator>,
 }
 
 impl MemberFollower {
     /// Applies the sets that were loaded before any port opens, and later ones as they come.
     pub fn start(self, runtime: &tokio::runtime::Runtime) {
-        self.apply_membership(&self.service.get_membership());
+        self.apply_state(&self.get_state());
         runtime.spawn(self.run());
     }
 
@@ -120,23 +135,36 @@ impl MemberFollower {
     async fn run(self) {
         let (mut applied, mut erase_at) = (None, None);
         loop {
-            let (membership, now) = (self.service.get_membership(), tokio::time::Instant::now());
-            if applied.as_ref().is_none_or(|applied| !Arc::ptr_eq(applied, &membership)) {
-                self.apply_membership(&membership);
-                (applied, erase_at) = (Some(membership), Some(now));
+            let (state, now) = (self.get_state(), tokio::time::Instant::now());
+            let is_current =
+                |applied: &(_, _)| Arc::ptr_eq(&applied.0, &state.0) && applied.1 == state.1;
+            if !applied.as_ref().is_some_and(is_current) {
+                self.apply_state(&state);
+                (applied, erase_at) = (Some(state), Some(now));
             }
             if erase_at.take_if(|time| *time <= now).is_some()
-                && let Err(error) =
-                    tokio::task::block_in_place(|| self.service.erase_retired_keys())
+                && let Err(error) = tokio::task::block_in_place(|| self.update_files())
             {
-                tracing::warn!(%error, "cannot erase a retired signing key");
+                tracing::warn!("cannot record the member sets or erase a retired key: {error:#}");
                 erase_at = Some(now + KEY_RETRY_DELAY);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn apply_membership(&self, membership: &Arc<Membership>) {
+    /// Returns the executed member sets, and whether the listing is enforced.
+    fn get_state(&self) -> (Arc<Membership>, bool) {
+        (self.service.get_membership(), self.service.get_administration().is_listing_enforced())
+    }
+
+    fn update_files(&self) -> anyhow::Result<()> {
+        self.authenticator.save_record(&self.config)?;
+        Ok(self.service.erase_retired_keys()?)
+    }
+
+    /// Each update of a transport makes it check the proofs of its connections again.
+    fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
+        self.authenticator.apply_state(membership.clone(), *is_enforced);
         self.peers.send_modify(|directory| directory.membership = membership.clone());
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {

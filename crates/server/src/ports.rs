@@ -137,6 +137,10 @@ impl Ports for ServerPorts {
         tokio::task::block_in_place(work)
     }
 
+    fn is_request_cancelled() -> bool {
+        zledger_http::is_request_cancelled()
+    }
+
     /// A thread cannot raise its priority again, so each call has its own.
     fn run_at_low_priority<T: Send>(
         &self,

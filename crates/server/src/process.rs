@@ -12,12 +12,13 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{oneshot, watch};
 use zledger_config::{ServerConfig, identify_client};
-use zledger_http::ServeOptions;
+use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
 use zledger_storage::Disk;
 use zledger_types::{Genesis, Membership, Signer};
 use zledger_wan::Wan;
 
+use crate::authenticator::Authenticator;
 use crate::directory::{open_disk, restrict_directory};
 use crate::marker::MarkerFile;
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
@@ -84,6 +85,7 @@ struct Transports {
     peers: watch::Sender<PeerDirectory>,
     peer_network: PeerNetwork,
     wan: Wan,
+    authenticator: Arc<Authenticator>,
 }
 
 impl Process<'_> {
@@ -93,11 +95,17 @@ impl Process<'_> {
         let (senders, receivers) = create_queues();
         let peers =
             watch::Sender::new(PeerDirectory::new(config, Membership::new(genesis, signer.region)));
-        let (peer_network, peer_queues) =
-            PeerNetwork::new(config, genesis.clone(), signer.region, peers.clone())?;
+        let authenticator = Arc::new(Authenticator::open(config, genesis.clone(), signer.clone())?);
+        let (peer_network, peer_queues) = PeerNetwork::new(
+            config,
+            genesis.clone(),
+            signer.region,
+            peers.clone(),
+            authenticator.clone(),
+        )?;
         let wan = wan::start(config, genesis, signer, senders.gateway.clone())?;
         let ports = ServerPorts::new(senders, peer_queues, wan.clone(), marker_file);
-        Ok(Transports { ports, receivers, peers, peer_network, wan })
+        Ok(Transports { ports, receivers, peers, peer_network, wan, authenticator })
     }
 
     fn open_replica(
@@ -131,16 +139,17 @@ impl Process<'_> {
         transports: Transports,
         runtime: &Runtime,
     ) -> anyhow::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
-        let Transports { ports, receivers, peers, peer_network, wan } = transports;
+        let Transports { ports, receivers, peers, peer_network, wan, authenticator } = transports;
         let config = self.config;
         restrict_directory(&config.data_directory)?;
-        replica.service.attach_key_store(KeyFile::new(config))?;
+        replica.service.attach_key_store(KeyFile::new(config, authenticator.clone()))?;
         let follower = MemberFollower {
             config: config.clone(),
             genesis: self.genesis.clone(),
             service: replica.service.clone(),
             peers,
             wan,
+            authenticator,
         };
         follower.start(runtime);
         let peer_listener = std::net::TcpListener::bind(config.peer_address)
@@ -175,6 +184,9 @@ impl Process<'_> {
         };
         let listener = (TcpListener::bind(config.api_address).await)
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
+        // Accepted sockets inherit it. It covers the last bytes of a reply, which hyper buffers.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_user_timeout(&listener, WRITE_TIMEOUT.as_millis() as u32)?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (stop, stopped) = oneshot::channel();

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CredentialId, Credentials, Directory, DirectoryChange, Genesis, IssuedCredential, LedgerTime,
-    LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
+    CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
+    IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -23,6 +23,13 @@ pub struct AdminRequest {
     pub operator: CredentialId,
     /// The change.
     pub action: AdminAction,
+}
+
+impl AdminRequest {
+    /// Returns whether the command records the credential that sends it.
+    pub fn is_self_issuance(&self) -> bool {
+        matches!(self.action, AdminAction::IssueCredential { credential, .. } if credential == self.operator)
+    }
 }
 
 /// A change to a region's [`Administration`]. None of them moves money.
@@ -63,6 +70,9 @@ pub enum AdminAction {
     /// Raises [`Administration::time_epoch`], so that a later block may have an earlier Unix time.
     /// It ends every drain limit, whose expiry may be in the future too.
     ResetTime,
+    /// Lists the credentials that were generated with a ledger of version 1, and sets
+    /// [`Administration::listing_height`]. The sender must be listed afterwards.
+    RecordInitialCredentials(Vec<InitialCredential>),
 }
 
 impl AdminAction {
@@ -77,15 +87,20 @@ impl AdminAction {
             | Self::ChangeDirectory(_)
             | Self::ChangeMembers(_)
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
-            Self::ResetTime => ProtocolVersion::V2,
+            Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
     }
 
-    /// Returns whether the action revokes a credential.
+    /// Returns whether the action can end the validity of a credential.
     pub fn is_revocation(&self) -> bool {
-        matches!(self, Self::RevokeCredential(_) | Self::IssueCredential { replaces: Some(_), .. })
+        matches!(
+            self,
+            Self::RevokeCredential(_)
+                | Self::RecordInitialCredentials(_)
+                | Self::IssueCredential { replaces: Some(_), .. }
+        )
     }
 
     /// Returns the name that the API publishes.
@@ -102,6 +117,7 @@ impl AdminAction {
             Self::ChangeDirectory(_) => "change_directory",
             Self::ActivateProtocolVersion(_) => "activate_protocol_version",
             Self::ResetTime => "reset_time",
+            Self::RecordInitialCredentials(_) => "record_initial_credentials",
         }
     }
 }
@@ -144,6 +160,9 @@ pub struct Administration {
     pub protocol_version: ProtocolVersion,
     /// The highest [`LedgerTime::epoch`] that a later block may have.
     pub time_epoch: u16,
+    /// The height after which only listed credentials and replicas work: 0 unless the trust root has
+    /// version 1, and then that of the first [`AdminAction::RecordInitialCredentials`].
+    pub listing_height: Option<u64>,
 }
 
 /// The block in which a command is executed.
@@ -171,7 +190,11 @@ impl AdminContext<'_> {
 impl Administration {
     /// Returns the state before the first block.
     pub fn new(genesis: &Genesis) -> Self {
-        Self { protocol_version: genesis.protocol_version(), ..Self::default() }
+        let (protocol_version, mut credentials) =
+            (genesis.protocol_version(), Credentials::default());
+        credentials.add_initial(genesis.credentials()).expect("the trust root is validated");
+        let listing_height = (protocol_version >= ProtocolVersion::V2).then_some(0);
+        Self { protocol_version, credentials, listing_height, ..Self::default() }
     }
 
     /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
@@ -219,6 +242,12 @@ impl Administration {
             }
             AdminAction::RevokeCredential(credential) => {
                 next.credentials.revoke(*credential, request.operator, context.height)?;
+            }
+            AdminAction::RecordInitialCredentials(credentials) => {
+                next.credentials.add_initial(credentials)?;
+                let is_sender_listed = next.credentials.issued.contains_key(&request.operator);
+                require(is_sender_listed, Reason::SelfRevocation)?;
+                next.listing_height.get_or_insert(context.height);
             }
             AdminAction::ChangeDirectory(changes) => {
                 let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));

@@ -1,7 +1,7 @@
 //! Client credentials, and a region's record of which ones are valid.
 //!
 //! A credential takes two parties. The certificate authority's custodian signs it, which fixes its
-//! role, and an operator records it in each region's chain. An operator alone therefore cannot
+//! role, and an operator records it in each region's chain, unless the trust root lists it. An operator alone therefore cannot
 //! obtain a credential that moves money, and none that the authority signs works unrecorded.
 //!
 //! A command cannot revoke its own sender, and a revoked sender's commands are rejected. Every
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::admin::require;
-use crate::{BankId, Hash, Principal, Reason};
+use crate::{Administration, BankId, Hash, Principal, Reason};
 
 /// The largest length of [`IssuedCredential::holder`] in bytes.
 pub const MAX_HOLDER_BYTES: usize = 140;
@@ -82,8 +82,42 @@ pub struct ClientIdentity {
     pub credential: CredentialId,
     /// The Unix time at which the certificate expires.
     pub expires_at_ms: u64,
-    /// Whether it was generated together with the ledger, and so is valid without a record.
+    /// Whether it claims to have been generated together with the ledger. Release 0.1 made no record
+    /// of those, so the claim suffices until [`Administration::is_listing_enforced`].
     pub is_initial: bool,
+}
+
+/// A credential that was generated together with the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InitialCredential {
+    /// Its [`CredentialId`].
+    pub id: Hash,
+    /// Its role, which is encoded as its name.
+    #[serde(with = "principal_name")]
+    pub principal: Principal,
+    /// See [`IssuedCredential::expires_at_ms`].
+    pub expires_at_ms: u64,
+}
+
+impl From<ClientIdentity> for InitialCredential {
+    fn from(ClientIdentity { principal, credential, expires_at_ms, .. }: ClientIdentity) -> Self {
+        Self { id: Hash(credential.0), principal, expires_at_ms }
+    }
+}
+
+mod principal_name {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    use crate::Principal;
+
+    pub fn serialize<S: Serializer>(principal: &Principal, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_str(&principal.to_string())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Principal, D::Error> {
+        String::deserialize(input)?.parse().map_err(D::Error::custom)
+    }
 }
 
 /// The record of a certificate that the authority signed.
@@ -100,15 +134,15 @@ pub struct IssuedCredential {
 /// Whether a region accepts a [`ClientIdentity`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CredentialStatus {
-    /// It is initial or recorded, and not revoked.
+    /// It is listed, and not revoked.
     Active,
-    /// No operator has recorded it.
+    /// Neither the trust root nor the chain lists it.
     Unrecorded,
     /// It never works again.
     Revoked,
 }
 
-/// The credentials that a region's chain has issued or revoked.
+/// The credentials that the trust root lists, and those that a region's chain has issued or revoked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credentials {
     /// Includes those that were revoked later.
@@ -117,19 +151,52 @@ pub struct Credentials {
     pub revoked: BTreeMap<CredentialId, u64>,
 }
 
-impl Credentials {
+impl Administration {
+    /// Returns whether only the credentials and replicas that the trust root or the chain lists work.
+    pub fn is_listing_enforced(&self) -> bool {
+        self.listing_height.is_some()
+    }
+
     /// Returns whether `identity` may use the API.
-    pub fn get_status(&self, identity: &ClientIdentity) -> CredentialStatus {
+    pub fn get_credential_status(&self, identity: &ClientIdentity) -> CredentialStatus {
+        let Credentials { issued, revoked } = &self.credentials;
         let is_issued = |record: &IssuedCredential| record.principal == identity.principal;
-        if self.revoked.contains_key(&identity.credential) {
+        if revoked.contains_key(&identity.credential) {
             CredentialStatus::Revoked
-        } else if identity.is_initial
-            || self.issued.get(&identity.credential).is_some_and(is_issued)
+        } else if issued.get(&identity.credential).is_some_and(is_issued)
+            || (identity.is_initial && !self.is_listing_enforced())
         {
             CredentialStatus::Active
         } else {
             CredentialStatus::Unrecorded
         }
+    }
+
+    /// Returns whether a command has ended any validity that `credential` had: its revocation, or a
+    /// record of the initial credentials without it.
+    pub fn is_credential_withdrawn(&self, credential: CredentialId) -> bool {
+        let Credentials { issued, revoked } = &self.credentials;
+        revoked.contains_key(&credential)
+            || (self.listing_height > Some(0) && !issued.contains_key(&credential))
+    }
+
+    /// Returns whether an unlisted operator may record itself without a host's consent. Once the
+    /// listing is enforced, only a region's first operator may.
+    pub fn admits_unlisted_operator(&self) -> bool {
+        let mut records = self.credentials.issued.values();
+        !self.is_listing_enforced() || records.all(|it| it.principal != Principal::Operator)
+    }
+}
+
+impl Credentials {
+    /// Adds each of `credentials` that has no record yet. A revoked one stays revoked.
+    pub(crate) fn add_initial(&mut self, credentials: &[InitialCredential]) -> Result<(), Reason> {
+        for &InitialCredential { id, principal, expires_at_ms } in credentials {
+            self.check_principal(CredentialId(id.0), principal)?;
+            let record = IssuedCredential { principal, holder: "initial".into(), expires_at_ms };
+            self.issued.entry(CredentialId(id.0)).or_insert(record);
+        }
+        require(self.issued.len() <= MAX_CREDENTIAL_COUNT, Reason::InvalidCommand)
     }
 
     /// Recording a key again renews its certificate, and cannot change its role.

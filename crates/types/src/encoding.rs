@@ -54,6 +54,8 @@ pub enum Tag {
     EndorsedMemberSet = 71,
     Applicant = 72,
     Enrollment = 73,
+    CertificateClaim = 76,
+    ReplicaProof = 77,
     LogPage = 80,
     ScrubPosition = 75,
     SegmentBoundary = 90,

@@ -1,15 +1,16 @@
-//! The trust root: the regions, banks and replica keys with which a ledger starts.
+//! The trust root: the regions, banks, replica keys and client credentials with which a ledger starts.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    AccountId, BankId, EndorsedMemberSet, Hash, MAX_REGION_COUNT, MAX_REPLICA_COUNT, MemberHistory,
-    MemberSetError, ProtocolVersion, PublicKey, RegionId, ReplicaSignature, SignatureError,
+    AccountId, BankId, Credentials, EndorsedMemberSet, Hash, InitialCredential, MAX_REGION_COUNT,
+    MAX_REPLICA_COUNT, MemberHistory, MemberSetError, ProtocolVersion, PublicKey, RegionId,
+    ReplicaSignature, SignatureError,
 };
 
 const MAX_REGION_NAME_LENGTH: usize = 16;
@@ -24,6 +25,7 @@ pub struct Genesis {
     id: Hash,
     version: ProtocolVersion,
     regions: Vec<Region>,
+    credentials: Vec<InitialCredential>,
     banks: BTreeSet<BankId>,
     members: MemberCache,
 }
@@ -63,6 +65,20 @@ pub struct Region {
 struct GenesisDocument {
     version: ProtocolVersion,
     regions: Vec<Region>,
+    /// Present exactly from version 2 on, without the flag byte of an optional value.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "serialize_present"
+    )]
+    credentials: Option<Vec<InitialCredential>>,
+}
+
+fn serialize_present<S: Serializer>(
+    credentials: &Option<Vec<InitialCredential>>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    credentials.as_deref().unwrap_or_default().serialize(output)
 }
 
 impl Format for GenesisDocument {
@@ -84,7 +100,21 @@ impl Genesis {
         regions: Vec<Region>,
         version: ProtocolVersion,
     ) -> Result<Self, GenesisError> {
-        GenesisDocument { version, regions }.try_into()
+        let credentials = (version >= ProtocolVersion::V2).then(Vec::new);
+        GenesisDocument { version, regions, credentials }.try_into()
+    }
+
+    /// Returns the trust root of another ledger, which lists `credentials` instead.
+    pub fn with_credentials(
+        self,
+        credentials: Vec<InitialCredential>,
+    ) -> Result<Self, GenesisError> {
+        GenesisDocument { credentials: Some(credentials), ..self.into() }.try_into()
+    }
+
+    /// The client credentials that work without a record in the chain.
+    pub fn credentials(&self) -> &[InitialCredential] {
+        &self.credentials
     }
 
     /// The version at which every region starts.
@@ -190,7 +220,12 @@ impl Genesis {
 
 impl From<Genesis> for GenesisDocument {
     fn from(genesis: Genesis) -> Self {
-        Self { version: genesis.version, regions: genesis.regions }
+        let Genesis { version, regions, credentials, .. } = genesis;
+        Self {
+            version,
+            regions,
+            credentials: (version >= ProtocolVersion::V2).then_some(credentials),
+        }
     }
 }
 
@@ -218,9 +253,22 @@ impl TryFrom<GenesisDocument> for Genesis {
                 }
             }
         }
+        let credentials = document.credentials.clone().unwrap_or_default();
+        if document.credentials.is_some() != (document.version >= ProtocolVersion::V2)
+            || Credentials::default().add_initial(&credentials).is_err()
+        {
+            return Err(GenesisError::Credentials);
+        }
         let id = document.compute_hash();
         let members = MemberCache(RwLock::new(MemberHistory::new(id, &document.regions).into()));
-        Ok(Self { id, version: document.version, regions: document.regions, banks, members })
+        Ok(Self {
+            id,
+            version: document.version,
+            regions: document.regions,
+            credentials,
+            banks,
+            members,
+        })
     }
 }
 
@@ -247,6 +295,8 @@ pub enum GenesisError {
     RegionName(String),
     #[error("bank {0} must be unique and between 1 and {maximum}", maximum = BankId::MAX)]
     Bank(BankId),
+    #[error("`credentials` must be present exactly from version 2 on, and give each id one role")]
+    Credentials,
 }
 
 /// The reason why a string is not an account id.

@@ -111,7 +111,7 @@ async fn check_set(name: &str) {
 
 /// Starts the cluster of a set after `prepare` has seen its directory. The link drops every
 /// datagram, so holds stay open and only the stored mirrors can answer remote reads.
-async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
+pub async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
     TestCluster::start_with_options(&REGIONS, 1, |options| {
         archive::unpack_set(name, &options.directory, &options.topology);
         prepare(&options.directory);

@@ -1,5 +1,7 @@
 //! Issuing, rotating and revoking credentials, through signing requests and `zledger admin`.
 
+mod listing;
+
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -77,13 +79,16 @@ async fn status_and_metrics_have_the_expiry_of_initial_and_recorded_credentials(
     let client = cluster.get_client("bank-1");
     let get_expiries = async || client.get_status("sg").await.unwrap().certificate_expiries;
     let expiries = get_expiries().await;
-    assert!(expiries.contains_key("bank") && !expiries.contains_key("treasury"), "{expiries:?}");
+    assert!(expiries.contains_key("bank") && expiries.contains_key("treasury"), "{expiries:?}");
+    cluster.run_json("admin credential revoke credentials/treasury.pem").await;
+    assert!(!get_expiries().await.contains_key("treasury"));
 
     create_credential(&cluster, "new", "treasury").await;
     cluster.run_json("admin credential issue new/treasury.pem --holder desk").await;
     let list = cluster.run_json("admin credential list").await;
     let expiry = get_expiries().await["treasury"];
-    assert_eq!(list["sg"][0]["expires_at"], expiry.to_string());
+    let record = list["sg"].as_array().unwrap().iter().find(|it| it["holder"] == "desk").unwrap();
+    assert_eq!(record["expires_at"], expiry.to_string());
     let metrics = client.send_raw_request("sg", Method::GET, "/metrics", "").await.unwrap();
     let expected = format!(r#"="treasury",region="sg",replica="0"}} {}"#, expiry.as_second());
     assert!(String::from_utf8_lossy(&metrics).contains(&expected), "{metrics:?}");
@@ -99,8 +104,10 @@ async fn operator_can_neither_lock_out_the_last_operator_nor_gain_another_role()
     let revoke_first = "admin credential revoke credentials/operator.pem";
     assert!(cluster.run_failing(revoke_first).await.contains("self_revocation"));
 
-    // An unrecorded operator can record itself, and do nothing else.
+    // With a host's consent, an unrecorded operator can record itself, and do nothing else.
     let second = create_credential(&cluster, "second", "operator").await;
+    let recovery_path = cluster.get_directory().join("replicas/sg-0/recovery-operator.pem");
+    std::fs::copy(cluster.get_directory().join("second/operator.pem"), recovery_path).unwrap();
     let refusal = cluster.run_failing(&format!("{revoke_first} --credential second")).await;
     assert!(refusal.contains("is not recorded"), "{refusal}");
     let pause = format!("admin drain pause --id {}", Uuid::new_v4());

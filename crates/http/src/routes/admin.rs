@@ -3,7 +3,7 @@
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use zledger_api::{self as api, Outcome};
-use zledger_types::{AdminAction, AdminRequest, ClientIdentity, Request};
+use zledger_types::{AdminRequest, ClientIdentity, Request};
 
 use super::{Caller, Shared};
 use crate::{
@@ -36,13 +36,15 @@ pub(crate) async fn send_command<B: Backend>(
     check_role(principal, Operation::classify_action(&action))?;
     let action = service.create_validator(principal).validate_action(action)?;
     let operator = identity.credential;
-    // The first operator, or the successor of a lost one, has nobody else to record it.
-    if !matches!(action, AdminAction::IssueCredential { credential, .. } if credential == operator)
-    {
-        CredentialCheck { backend: service.backend.clone(), identity }.require_active().await?;
-    }
-    tracing::info!(%id, %operator, action = action.get_name(), "received an administration command");
+    let check = CredentialCheck { backend: service.backend.clone(), identity };
     let request = AdminRequest { id: id.into(), operator, action };
+    match request.is_self_issuance() {
+        // The first operator, or the successor of a lost one, has nobody else to record it.
+        true => check.require_admission().await?,
+        false => check.require_active().await?,
+    }
+    let action = request.action.get_name();
+    tracing::info!(%id, %operator, action, "received an administration command");
     service.submit_request(operator, id, Request::Administer(Box::new(request))).await
 }
 

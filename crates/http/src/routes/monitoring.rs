@@ -40,7 +40,7 @@ pub(crate) async fn get_status<B: Backend>(
 /// Returns the status without what `identity` may not see.
 fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> api::Status {
     // These routes also answer a credential that no operator has recorded.
-    let credential_status = service.backend.get_administration().credentials.get_status(identity);
+    let credential_status = service.backend.get_administration().get_credential_status(identity);
     let shows_transfers = credential_status == CredentialStatus::Active
         && matches!(identity.principal, Principal::Operator | Principal::Auditor);
     let mut status = service.get_status(shows_transfers);

@@ -5,8 +5,8 @@ use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
     AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
-    Genesis, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, ProtocolVersion, RegionId,
-    encoding::Format,
+    Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, Principal,
+    ProtocolVersion, RegionId, encoding::Format,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -63,6 +63,10 @@ impl Validator {
                 record: validate_credential(&principal, holder, expires_at)?,
                 replaces: replaces.map(|id| parse_credential_id("replaces", &id)).transpose()?,
             },
+            api::AdminAction::RecordInitialCredentials { credentials } => {
+                let credentials = credentials.into_iter().map(validate_initial_credential);
+                AdminAction::RecordInitialCredentials(credentials.collect::<Result<_>>()?)
+            }
             api::AdminAction::RevokeCredential { credential } => {
                 AdminAction::RevokeCredential(parse_credential_id("credential", &credential)?)
             }
@@ -108,6 +112,18 @@ fn parse_credential_id(field: &str, text: &str) -> Result<CredentialId> {
     text.parse().map_err(|detail| Error::for_invalid_field(field, text, detail))
 }
 
+fn parse_principal(text: &str) -> Result<Principal> {
+    text.parse().map_err(|detail| Error::for_invalid_field("principal", text, detail))
+}
+
+fn validate_initial_credential(document: api::InitialCredential) -> Result<InitialCredential> {
+    Ok(InitialCredential {
+        id: Hash(parse_credential_id("credential", &document.credential)?.0),
+        principal: parse_principal(&document.principal)?,
+        expires_at_ms: convert_timestamp("expires_at", document.expires_at)?,
+    })
+}
+
 fn validate_credential(
     principal: &str,
     holder: String,
@@ -118,8 +134,7 @@ fn validate_credential(
         return Err(Error::for_invalid_field("holder", holder, detail));
     }
     Ok(IssuedCredential {
-        principal: (principal.parse())
-            .map_err(|detail| Error::for_invalid_field("principal", principal, detail))?,
+        principal: parse_principal(principal)?,
         holder,
         expires_at_ms: convert_timestamp("expires_at", expires_at)?,
     })

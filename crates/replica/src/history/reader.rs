@@ -72,6 +72,7 @@ pub(crate) struct HistoryReader<'a> {
     /// If present, the only blocks that may be read besides the cached ones.
     loaded_blocks: Option<&'a [LoadedBlock]>,
     missing_position: Option<Position>,
+    is_cancelled: fn() -> bool,
 }
 
 impl<'a> HistoryReader<'a> {
@@ -85,12 +86,19 @@ impl<'a> HistoryReader<'a> {
             resolution_hints: Default::default(),
             loaded_blocks: None,
             missing_position: None,
+            is_cancelled: || false,
         }
     }
 
     /// Returns a reader that fails instead of loading a block from disk, which takes milliseconds.
     pub fn without_loading(history: &'a History, loaded_blocks: &'a [LoadedBlock]) -> Self {
         Self { loaded_blocks: Some(loaded_blocks), ..Self::new(history) }
+    }
+
+    /// Returns a reader that fails with `ConnectionAborted` instead of reading a further block once
+    /// `is_cancelled` holds.
+    pub fn with_cancellation(history: &'a History, is_cancelled: fn() -> bool) -> Self {
+        Self { is_cancelled, ..Self::new(history) }
     }
 
     /// The event at which a reader [`Self::without_loading`] failed.
@@ -103,9 +111,10 @@ impl<'a> HistoryReader<'a> {
         self.height
     }
 
-    /// Returns whether a block up to [`Self::height`] revokes `credential`.
+    /// Returns whether a block up to [`Self::height`] revokes `credential`, or starts the
+    /// enforcement of the listing without it.
     pub fn is_revoked(&self, credential: CredentialId) -> bool {
-        self.view.administration.credentials.revoked.contains_key(&credential)
+        self.view.administration.is_credential_withdrawn(credential)
     }
 
     /// Returns whether the sealed `height` can be proven against.
@@ -120,6 +129,7 @@ impl<'a> HistoryReader<'a> {
             return Ok(block.clone());
         }
         let block = match self.loaded_blocks {
+            None if (self.is_cancelled)() => return Err(io::ErrorKind::ConnectionAborted.into()),
             None => self.history.read_block(height)?,
             Some(blocks) => {
                 let Some(block) = self.history.get_cached_block(height) else {

@@ -74,7 +74,8 @@ impl<P: Ports> Service<P> {
         item_count: usize,
         work: impl FnOnce(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
-        let run = || work(&mut HistoryReader::new(&self.context.history));
+        let history = &self.context.history;
+        let run = || work(&mut HistoryReader::with_cancellation(history, P::is_request_cancelled));
         let result =
             if item_count > MAX_INLINE_ITEM_COUNT { self.ports.run_blocking(run) } else { run() };
         result.map_err(|error| self.report_storage_error(error))
@@ -142,6 +143,9 @@ impl<P: Ports> Service<P> {
     }
 
     fn report_storage_error(&self, error: io::Error) -> ServiceError {
+        if error.kind() == io::ErrorKind::ConnectionAborted {
+            return ServiceError::Unavailable("the client cancelled the request".to_owned());
+        }
         self.context.health.record_read_error(&error);
         tracing::error!(%error, "cannot read the history");
         ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())

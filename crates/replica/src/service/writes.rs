@@ -73,9 +73,14 @@ impl<P: Ports> Service<P> {
         may_be_recorded: &mut bool,
     ) -> Result<Vec<Position>, ServiceError> {
         let deadline_us = self.get_deadline_us();
+        // Its sender is not listed yet. Execution rejects it if that credential is revoked.
+        let is_self_issuance =
+            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
         loop {
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
-                (!reader.is_revoked(credential)).then(|| look_up(requests, reader)).transpose()
+                (is_self_issuance || !reader.is_revoked(credential))
+                    .then(|| look_up(requests, reader))
+                    .transpose()
             });
             let Some((known, submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));

@@ -6,7 +6,7 @@ use zledger_types::{
 };
 
 use crate::damage::rewrite_first_transfer;
-use crate::region::{Region, build_transfer, get_account};
+use crate::region::{IS_REQUEST_CANCELLED, Region, build_transfer, get_account};
 
 /// Enough for the path of one event to need only a part of the block.
 const BLOCK_SIZE: usize = 600;
@@ -101,4 +101,22 @@ fn small_lookup_verifies_each_event_of_an_old_block() {
         let quarantine = region.get_status(0).storage.quarantine.unwrap();
         assert_eq!(quarantine.kind, QuarantineKind::RewrittenBlock);
     }
+}
+
+#[test]
+fn cancelled_resend_stops_reading_blocks() {
+    let mut region = create_region(BLOCK_COUNT);
+    let numbers = Vec::from_iter((0..BLOCK_COUNT * BLOCK_SIZE).step_by(100));
+    let initial_bytes = region.machines[0].disk.get_read_bytes();
+    IS_REQUEST_CANCELLED.set(true);
+    let (service, requests) = (region.get_service(0), build_transfers(numbers.iter().copied()));
+    let write = service.submit(CredentialId::default(), requests, ReceiptMode::Shared);
+    assert!(region.run_to_completion(write).is_err());
+    let cancelled_bytes = region.machines[0].disk.get_read_bytes() - initial_bytes;
+
+    IS_REQUEST_CANCELLED.set(false);
+    resend_transfers(&mut region, &numbers, ReceiptMode::Shared);
+    let completed_bytes =
+        region.machines[0].disk.get_read_bytes() - initial_bytes - cancelled_bytes;
+    assert!(2 * cancelled_bytes < completed_bytes, "{cancelled_bytes} and {completed_bytes} bytes");
 }

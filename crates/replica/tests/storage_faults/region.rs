@@ -31,7 +31,15 @@ pub struct TestPorts {
     pub marker: Rc<RefCell<Option<Vec<u8>>>>,
 }
 
+thread_local! {
+    pub static IS_REQUEST_CANCELLED: Cell<bool> = const { Cell::new(false) };
+}
+
 impl Ports for TestPorts {
+    fn is_request_cancelled() -> bool {
+        IS_REQUEST_CANCELLED.get()
+    }
+
     fn now(&self) -> Now {
         Now { monotonic_us: self.now_us.get(), unix_ms: self.now_us.get() / 1000 }
     }

@@ -37,9 +37,26 @@ class _Region(BaseModel):
         return encode_integer(len(name)) + name + banks + encode_list(self.list_keys())
 
 
+class _Credential(BaseModel):
+    id: str
+    principal: str
+    expires_at_ms: int
+
+    def encode_fields(self) -> bytes:
+        principal = encode_integer(len(self.principal.encode())) + self.principal.encode()
+        return bytes.fromhex(self.id) + principal + encode_integer(self.expires_at_ms)
+
+
 class _Genesis(BaseModel):
     version: Literal[1, 2]
     regions: list[_Region]
+    credentials: list[_Credential] | None = None
+
+    def encode_fields(self) -> bytes:
+        fields = bytes([self.version]) + encode_list([it.encode_fields() for it in self.regions])
+        if self.credentials is None:
+            return fields
+        return fields + encode_list([it.encode_fields() for it in self.credentials])
 
 
 @dataclass(frozen=True)
@@ -72,8 +89,7 @@ class TrustRoot:
     def __init__(self, document: bytes) -> None:
         """Parse the contents of the file."""
         genesis = _Genesis.model_validate_json(document)
-        regions = encode_list([region.encode_fields() for region in genesis.regions])
-        self.ledger_id = hash_value(Tag.GENESIS, bytes([genesis.version]) + regions, genesis.version)
+        self.ledger_id = hash_value(Tag.GENESIS, genesis.encode_fields(), genesis.version)
         self.region_names = [region.name for region in genesis.regions]
         self._lock = threading.Lock()
         # Each region's sets by number, each with the `previous` of its successor.

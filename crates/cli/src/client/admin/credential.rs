@@ -1,5 +1,7 @@
 //! `zledger admin credential`. These commands handle certificates, and never a private key.
 
+mod initial;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +11,7 @@ use zledger_client::api::{AdminAction, Credential};
 use zledger_config::{read_client_identity, verify_certificate};
 use zledger_types::CredentialId;
 
+use self::initial::record_initial_credentials;
 use super::administrator::{Administrator, RegionResult, require_answers};
 use crate::client::output::{format_table, print_document};
 
@@ -29,6 +32,12 @@ pub enum Command {
         /// Its certificate file, or its id in `list`
         #[arg(value_name = "FILE|ID")]
         target: String,
+    },
+    /// On a ledger that release 0.1 created, record the credentials that were generated with it.
+    /// From then on, only listed credentials and replicas work
+    RecordInitial {
+        /// Every initial certificate that is to keep working [default: those of the cluster file]
+        certificates: Vec<PathBuf>,
     },
     /// Show the issued and revoked credentials
     List,
@@ -51,6 +60,9 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
         }
         Command::Revoke { target } => {
             AdminAction::RevokeCredential { credential: resolve_id(administrator, &target).await? }
+        }
+        Command::RecordInitial { certificates } => {
+            return record_initial_credentials(administrator, certificates).await;
         }
         Command::List => return print_list(administrator).await,
     };
