@@ -42,6 +42,8 @@ pub enum Property {
     RemoteRead,
     /// P5: all regions have one checkpoint chain, and receipts and proofs verify.
     Verifiability,
+    /// No recorded time passes a majority's clocks by more than 1 s.
+    Time,
     /// Once the faults stop, every hold resolves and every replica serves.
     Liveness,
     /// No replica panics, fails without an injected error, or distrusts an honest peer.
@@ -134,6 +136,13 @@ impl Checker {
     /// Returns the highest height that any replica of `region` has committed.
     pub fn get_height(&self, region: RegionId) -> u64 {
         self.chains[region.index()].books.height
+    }
+
+    /// Lists the `time_ms` of each region's last block, and of the last checkpoint.
+    pub fn list_latest_times(&self) -> impl Iterator<Item = u64> {
+        let headers = self.chains.iter().filter_map(|chain| chain.headers.last());
+        let checkpoint = self.checkpoints.last().map(|(checkpoint, _)| checkpoint.time_ms);
+        headers.map(|header| header.time_ms).chain(checkpoint)
     }
 
     /// Records that a client sends `operation` to a replica of `region`.

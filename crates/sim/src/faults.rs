@@ -9,7 +9,7 @@ use zledger_types::{Command, Control, RegionId};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::process::Thread;
-use crate::scenario::{HOUR_US, MILLISECOND_US, SECOND_US};
+use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +27,9 @@ pub(crate) enum FaultKind {
     Pause,
     Stall,
     Shedding,
-    ClockJump,
+    MinorityClockStep,
+    MajorityClockStep,
+    TimeReset,
     Partition,
     ConnectionReset,
     CutLink,
@@ -50,7 +52,9 @@ impl FaultKind {
         (Self::Pause, 3),
         (Self::Stall, 4),
         (Self::Shedding, 3),
-        (Self::ClockJump, 2),
+        (Self::MinorityClockStep, 2),
+        (Self::MajorityClockStep, 1),
+        (Self::TimeReset, 1),
         (Self::Partition, 4),
         (Self::ConnectionReset, 2),
         (Self::CutLink, 3),
@@ -144,9 +148,9 @@ impl World {
                 self.cut_power(address);
             }
             self.machines[address].set_disk_fault(None);
-            if are_clocks_corrected {
-                self.machines[address].clock_offset_ms = 0;
-            }
+        }
+        if are_clocks_corrected {
+            self.correct_clocks();
         }
     }
 
@@ -189,12 +193,9 @@ impl World {
                     process.shedding_until_us[class as usize] = until_us;
                 }
             }
-            FaultKind::ClockJump => {
-                self.coverage.count(Counter::ClockJump);
-                let offset_ms = self.random.draw_logarithmic(64..=48 * HOUR_US / 1000) as i64;
-                self.machines[address].clock_offset_ms =
-                    self.random.choose_item(&[-1, 0, 1]) * offset_ms;
-            }
+            FaultKind::MinorityClockStep => self.step_clocks(address, false),
+            FaultKind::MajorityClockStep => self.step_clocks(address, true),
+            FaultKind::TimeReset => self.send_time_reset(region),
             FaultKind::Partition => self.partition_region(address, until_us),
             FaultKind::ConnectionReset if self.random.draw_bool(0.5) => {
                 self.reset_sessions(address)

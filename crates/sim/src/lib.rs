@@ -12,6 +12,7 @@ mod batch;
 mod budget;
 mod check;
 mod client;
+mod clocks;
 mod coverage;
 mod disk;
 mod disk_faults;

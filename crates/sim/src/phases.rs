@@ -43,7 +43,7 @@ impl World {
             self.wait_for_replies("every region activates the protocol version")?;
             self.run_recovery()?;
         }
-        Ok(())
+        self.recover_time()
     }
 
     fn run_safety_phase(&mut self) -> Verdict {
@@ -153,7 +153,11 @@ impl World {
     }
 
     /// Returns whether each replica at `addresses` runs, with a status that satisfies `is_met`.
-    fn is_true_on(&self, addresses: &[Address], is_met: impl Fn(&ReplicaStatus) -> bool) -> bool {
+    pub fn is_true_on(
+        &self,
+        addresses: &[Address],
+        is_met: impl Fn(&ReplicaStatus) -> bool,
+    ) -> bool {
         addresses.iter().all(|&address| {
             let process = self.machines[address].process.as_ref();
             process.is_some_and(|process| is_met(&process.replica.service.get_status()))
@@ -161,14 +165,14 @@ impl World {
     }
 
     /// Waits until the required operations have succeeded, and all others have some reply.
-    fn wait_for_replies(&mut self, condition: &str) -> Verdict {
+    pub fn wait_for_replies(&mut self, condition: &str) -> Verdict {
         self.wait_until(condition, |world| {
             world.workload.required_count == 0
                 && world.list_processes().all(|process| process.clients.is_idle())
         })
     }
 
-    fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
+    pub fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
         let start_us = self.now_us;
         while !is_met(self) {
             if self.now_us >= start_us + LIVENESS_TIMEOUT_US {

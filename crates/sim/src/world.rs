@@ -15,6 +15,7 @@ use zledger_types::{
 use crate::budget::Budget;
 use crate::check::{Checker, Verdict, fail};
 use crate::client::Job;
+use crate::clocks::ClockHistory;
 use crate::coverage::{Counter, Coverage};
 use crate::event_queue::EventQueue;
 use crate::faults::FaultStep;
@@ -63,6 +64,7 @@ pub(crate) struct World {
     pub checker: Checker,
     pub coverage: Coverage,
     pub planted: Planted,
+    pub clocks: ClockHistory,
     pub upgrade: UpgradeState,
     budget: Budget,
     events: EventQueue<Event>,
@@ -83,6 +85,7 @@ impl World {
             wan: Wan::new(&scenario, &mut random),
             workload: Workload::default(),
             checker: Checker::new(Arc::new(Genesis::clone(&genesis)), coverage.clone()),
+            clocks: ClockHistory::default(),
             planted: Planted::new(options.planted_bug),
             upgrade: UpgradeState::default(),
             budget: Budget::new(&scenario, options.max_event_count),
@@ -308,6 +311,9 @@ impl World {
 
     /// Shows an effect to the checker and the coverage.
     fn observe_effect(&mut self, address: Address, effect: &Effect) -> Verdict {
+        if let Effect::Log(batch) = effect {
+            batch.entries.iter().try_for_each(|it| self.check_entry_times(address.region, it))?;
+        }
         let (checker, coverage, region) = (&mut self.checker, &self.coverage, address.region);
         match effect {
             Effect::Executor(ExecutorInput::Execute { entries, .. }) => {

@@ -8,7 +8,7 @@ use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountChanges, Block, BlockHeader, Command, Currency, Event, GlobalEntry, Hash, Head, Outcome,
-    Position, RegionId, Request, RequestKey, Totals, TreeHead,
+    Position, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
 };
 
 use super::books::Books;
@@ -125,7 +125,8 @@ impl Checker {
         if !block.requests.is_empty() || block.commands.iter().any(is_delivery) {
             chain.active_height = height;
         }
-        let mut events = Events { region, time_ms, height, leaves: Vec::new() };
+        let mut events =
+            Events { region, time_ms: get_unix_ms(time_ms), height, leaves: Vec::new() };
         for request in &block.requests {
             self.execute_request(request, &mut events)?;
         }
