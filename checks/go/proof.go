@@ -248,7 +248,7 @@ func (proof *transferProof) renderTransfer() readableTransfer {
 		CreditAccount: formatAccount(sent.CreditAccount),
 		Amount:        strings.TrimSuffix(digits[:point]+"."+digits[point:], "."),
 		Currency:      unit.code,
-		Reference:     sent.Reference,
+		Reference:     sent.Reference.getText(),
 	}
 	if sent.DeadlineMs != nil {
 		deadline := time.UnixMilli(int64(*sent.DeadlineMs)).UTC()

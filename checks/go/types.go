@@ -173,8 +173,40 @@ type transfer struct {
 	DebitAccount, CreditAccount account
 	Amount                      amount
 	Currency                    currency
-	Reference                   *string
+	Reference                   reference
 	DeadlineMs                  *uint64
+}
+
+type reference struct {
+	enum
+	None    *struct{}
+	Text    *string
+	Payment *payment `version:"2"`
+	Literal *string  `version:"2"`
+}
+
+type payment struct {
+	Type struct {
+		enum
+		Customer, Institution *struct{}
+	}
+	EndToEndID                   string
+	InstructionID, TransactionID *string
+	UETR                         *[16]byte
+	Digest                       [8]byte
+	RejectionCode                *string
+}
+
+// getText returns the readable form of the reference, or nil if there is none.
+func (r reference) getText() *string {
+	switch {
+	case r.Payment != nil:
+		return &r.Payment.EndToEndID
+	case r.Literal != nil:
+		return r.Literal
+	default:
+		return r.Text
+	}
 }
 
 type outcome struct {

@@ -34,7 +34,8 @@ SUBMISSIONS = [
     ("02", 2, ["PART", "RJCT AG01", "ACSC", "RJCT AG01"]),
     ("02", 3, ["PART", "RJCT AG01", "RJCT AG01", "PDNG"]),
     ("03", 1, ["ACSC", "ACSC"]),
-    ("04", 1, ["PDNG", "PDNG"]),
+    # Its reject time has passed.
+    ("04", 1, ["RJCT", "RJCT TM01"]),
     ("07", 1, ["PDNG", "PDNG"]),
     ("09", 2, ["PDNG", "PDNG"]),
     # It has the UETR of sample 09, and another amount.
@@ -42,19 +43,18 @@ SUBMISSIONS = [
     ("11", 1, ["PDNG", "PDNG"]),
     ("12", 1, ["PDNG", "PDNG"]),
     ("13", 1, ["RJCT AM10"]),
-    ("15", 1, ["PDNG", "PDNG"]),
+    # Its settlement method and account are those of another system.
+    ("15", 1, ["RJCT", "RJCT AG03"]),
 ]
 # What the samples add to each default account.
 BALANCE_CHANGES = {
-    (1, "EUR"): "-7734.56",
-    (1, "CHF"): "-150000",
+    (1, "EUR"): "-6734.56",
     (2, "EUR"): "-250.50",
     (2, "USD"): "-50000",
     (3, "USD"): "-9999.99",
     (4, "EUR"): "2250.50",
-    (5, "EUR"): "5734.56",
+    (5, "EUR"): "4734.56",
     (5, "USD"): "59999.99",
-    (5, "CHF"): "150000",
 }
 
 
@@ -129,6 +129,7 @@ class Cluster:
                 it.text or "" for it in item.iter() if it.tag.endswith(("GrpSts", "TxSts", "}Cd"))
             )
             for item in report[0][1:]
+            if not item.tag.endswith("SplmtryData")
         ]
 
     def read_statement(self, bank: int, account: str) -> ET.Element:
@@ -199,6 +200,7 @@ def check_other_reports(cluster: Cluster, sample: bytes) -> None:
     ) % uetr
     check_equal("a status query", cluster.send_message(1, query), ["ACSC", "ACSC"])
     check_equal("another bank's query", cluster.send_message(2, query), ["PDNG", "PDNG AG09"])
+    check_equal("the receiver's query", cluster.send_message(4, query), ["ACSC", "ACSC"])
     missing_account = b"<CdtrAcct><Id><Othr><Id>fra:5:404</Id></Othr></Id></CdtrAcct><Cdtr>"
     for edits, expected in [
         ({b"1000.00": b"&lt;" * 500}, ["RJCT", "RJCT AM12"]),

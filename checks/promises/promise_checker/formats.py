@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
-from .iso20022 import remove_digest
+from .iso20022 import remove_summary
 from .merkle import EvidenceError, hash_leaf
 from .money import CURRENCIES_BY_NUMBER
 
@@ -328,9 +328,24 @@ class _Reader:
             credit_account=self.read_account(),
             amount=self.read_integer(),
             currency=self.read_currency(),
-            reference=remove_digest(self.read_optional(self.read_string)),
+            reference=self.read_reference(),
             deadline_ms=self.read_optional(self.read_integer),
         )
+
+    def read_reference(self) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`."""
+        kind = self.read_variant(("none", "text", "payment", "literal"))
+        if kind in ("none", "text"):
+            return remove_summary(self.read_string()) if kind == "text" else None
+        self.record_version(2)
+        if kind == "literal":
+            return self.read_string()
+        self.read_variant(("pacs.008", "pacs.009"))
+        end_to_end_id = self.read_string()
+        _other_ids = [self.read_optional(self.read_string) for _ in range(2)]
+        _uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
+        _rejection_code = self.read_optional(self.read_string)
+        return end_to_end_id
 
     def read_request(self) -> Request:
         match self.read_variant(REQUEST_KINDS):

@@ -196,7 +196,7 @@ def parse_transfer(body: Json) -> Request:
         body["credit_account"],
         parse_amount(body["amount"], body["currency"]),
         body["currency"],
-        iso20022.remove_digest(body.get("reference")),
+        iso20022.remove_summary(body.get("reference")),
         parse_time(body["deadline"]) if "deadline" in body else None,
     )
 

@@ -1,7 +1,7 @@
 """Writes and reads ISO 20022 messages as docs/iso20022.md describes them.
 
-The record keeps a payment as the JSON transfer that it must become. The digest in the chain's
-reference is not specified, so references are compared without it.
+The record keeps a payment as the JSON transfer that it must become. The payment's digest is not
+specified, so references are compared without it.
 """
 
 import re
@@ -31,13 +31,13 @@ def format_bic(bank: int | str) -> str:
 
 
 def format_reference(transfer_id: str) -> str:
-    """Return the reference of the payment with the UETR `transfer_id`, without its digest."""
-    return f"E2E-{transfer_id[:8]} [pacs.008 uetr={transfer_id}]"
+    """Return the reference of the payment with the UETR `transfer_id`: its `EndToEndId`."""
+    return f"E2E-{transfer_id[:8]}"
 
 
-def remove_digest(reference: str | None) -> str | None:
-    """Return `reference` without the digest of a payment."""
-    return reference and re.sub(r"(?<= \[pacs\.008) digest=[0-9a-f]{16}", "", reference)
+def remove_summary(reference: str | None) -> str | None:
+    """Return `reference` without the fields that protocol version 1 appends for a payment."""
+    return reference and re.sub(r" \[pacs\.008 digest=[0-9a-f]{16} uetr=\S+\]$", "", reference)
 
 
 def format_status(status: tuple[str, str | None] | None) -> str:

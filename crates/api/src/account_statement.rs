@@ -92,6 +92,9 @@ pub struct StatementEntry {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub iso20022: Option<Box<crate::Iso20022Payment>>,
     /// The cause of a `refund`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
@@ -114,6 +117,9 @@ pub struct OpenHold {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub iso20022: Option<Box<crate::Iso20022Payment>>,
 }
 
 /// The counts and sums of a whole statement, whatever its `direction` filter. The opening balance

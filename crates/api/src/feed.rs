@@ -56,6 +56,9 @@ pub struct FeedEvent {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub iso20022: Option<Box<crate::Iso20022Payment>>,
     /// The cause of a `rejection` or a `refund`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,

@@ -33,7 +33,7 @@ impl RegionNames<'_> {
             credit_account: self.format_account_id(transfer.credit_account)?,
             amount: transfer.currency.format_amount(transfer.amount).into(),
             currency: transfer.currency.code().into(),
-            reference: transfer.reference.as_deref().map(str::to_owned),
+            reference: transfer.get_reference_text().map(str::to_owned),
             deadline: transfer.deadline_ms.map(convert_time),
         })
     }

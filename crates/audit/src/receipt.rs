@@ -191,7 +191,7 @@ impl Verifier<'_, '_> {
         let mut proven = self.describe_event(receipt, event, position)?;
         check_field("id", &result.id.as_deref(), &Some(&proven.id))?;
         if result.content != Content::default() {
-            check_field("", &result.content, &proven.content)?;
+            check_field("", &result.content, &proven.content.select_stated(&result.content))?;
         }
         match (proven.status, result.status, result.reason) {
             (OutcomeStatus::Held, Some(OutcomeStatus::Settled), None)

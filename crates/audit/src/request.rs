@@ -5,7 +5,7 @@ use std::fmt;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use zledger_api as api;
-use zledger_types::{AccountAction, Currency, Request, SupplyChange};
+use zledger_types::{AccountAction, Currency, PaymentDetails, Request, SupplyChange};
 
 use crate::AuditError;
 use crate::readable::RegionNames;
@@ -26,6 +26,8 @@ pub struct Content {
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    iso20022: Option<api::Iso20022Payment>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     deadline: Option<Timestamp>,
     /// The id of the credential that sent an administration command.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -33,6 +35,12 @@ pub struct Content {
 }
 
 impl Content {
+    /// Returns the fields to compare with `stated`. A reply of release 0.1 has no `iso20022`.
+    pub(crate) fn select_stated(&self, stated: &Self) -> Self {
+        let iso20022 = self.iso20022.clone().filter(|_| stated.iso20022.is_some());
+        Self { iso20022, ..self.clone() }
+    }
+
     fn from_amount(currency: Currency, minor_units: impl Into<u128>) -> Self {
         let amount = Some(currency.format_amount(minor_units).into());
         Self { amount, currency: Some(currency.code().into()), ..Self::default() }
@@ -72,6 +80,7 @@ pub fn describe_request(
                 debit_account: Some(readable.debit_account),
                 credit_account: Some(readable.credit_account),
                 reference: readable.reference,
+                iso20022: transfer.get_payment().map(|it| convert_payment(it.into_owned())),
                 deadline: readable.deadline,
                 ..Content::from_amount(transfer.currency, transfer.amount)
             };
@@ -105,5 +114,16 @@ pub fn describe_request(
             let content = Content::from_amount(issuance.currency, total);
             Ok(("bulk_issuance", issuance.id.to_string(), content))
         }
+    }
+}
+
+fn convert_payment(payment: PaymentDetails) -> api::Iso20022Payment {
+    api::Iso20022Payment {
+        message_type: payment.payment_type.as_str().to_owned(),
+        end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
+        instruction_id: payment.instruction_id,
+        transaction_id: payment.transaction_id,
+        uetr: payment.uetr.map(api::Uuid::from_bytes),
+        rejection_code: payment.rejection_code,
     }
 }

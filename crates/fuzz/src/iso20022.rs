@@ -1,9 +1,10 @@
 //! The target for ISO 20022 messages.
 
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportSummary, Router, StatusReport, TransactionReport, parse_message,
+    Body, PaymentStatus, ReportContext, ReportSummary, Router, RoutingContext, StatusReport,
+    TransactionReport, parse_message,
 };
-use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, Status};
+use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, ProtocolVersion, RegionId, Status};
 
 use crate::edit::{Edits, select_item};
 use crate::fixture::FIXTURE;
@@ -15,6 +16,7 @@ const MESSAGES: [&str; 3] = [
      <EndToEndId>EEEEEEEEEEEEEEEEEEEEEEEEEEEEEE&#233;</EndToEndId>\
      <UETR>0f8fad5b-d9cb-469f-a165-70867728950e</UETR></PmtId>\
      <IntrBkSttlmAmt Ccy='EUR'>1234567890123.50</IntrBkSttlmAmt>\
+     <IntrBkSttlmDt>2027-01-15</IntrBkSttlmDt><SttlmTmReq><RjctTm>23:00:00+08:00</RjctTm></SttlmTmReq>\
      <DbtrAcct><Id><Othr><Id>r0:1:1000</Id></Othr></Id></DbtrAcct>\
      <CdtrAcct><Id><Othr><Id>r1:2:1000</Id></Othr></Id></CdtrAcct>\
      </CdtTrfTxInf></FIToFICstmrCdtTrf></Document></E>",
@@ -31,25 +33,38 @@ const MESSAGES: [&str; 3] = [
 pub fn translate_message((selector, edits): (u8, Edits)) {
     let bytes = edits.apply(select_item(&MESSAGES, selector).as_bytes());
     let Ok(message) = parse_message(&bytes).map_err(|error| error.to_string()) else { return };
-    let report =
-        StatusReport { original: message.header, transactions: message.body.map(answer_body) };
-    let summary = ReportSummary::parse(&report.encode(Default::default(), Default::default()));
+    let version = if selector < 128 { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
+    let transactions = message.body.map(|body| answer_body(body, version));
+    let report = StatusReport { original: message.header, transactions, receipts: Vec::new() };
+    let ((id, time), genesis) = (Default::default(), &FIXTURE.genesis);
+    let summary = ReportSummary::parse(&report.encode(ReportContext {
+        id,
+        time,
+        genesis,
+        region: RegionId(0),
+    }));
     assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
 }
 
-fn answer_body(body: Body) -> Vec<TransactionReport> {
+fn answer_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
+    let (genesis, sender) = (&FIXTURE.genesis, BankId(1));
     let payments = match body {
         Body::Payments(payments) => payments,
         Body::StatusQueries(queries) => {
-            return queries.into_iter().map(|query| query.create_report(&[])).collect();
+            return queries
+                .into_iter()
+                .map(|query| query.create_report(&[], sender, genesis))
+                .collect();
         }
     };
-    let (directory, sender) = (Directory::new(&FIXTURE.genesis), BankId(1));
-    let router = Router::new(&FIXTURE.genesis, &directory, sender).unwrap();
+    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
+    let router =
+        Router::new(RoutingContext { genesis, directory, version, time_ms }, sender).unwrap();
     let reports = payments.into_iter().map(|payment| {
         let status = payment.instruction.map_or_else(PaymentStatus::Rejected, |instruction| {
             let transfer = router.route_payment(&instruction).create_transfer(&instruction, true);
-            let reference = transfer.reference.as_deref().unwrap();
+            let reference = transfer.get_reference_text().unwrap();
+            assert_eq!(transfer.get_version(), version);
             assert!(
                 reference.len() <= MAX_REFERENCE_BYTES && !reference.contains(char::is_control)
             );
@@ -61,7 +76,14 @@ fn answer_body(body: Body) -> Vec<TransactionReport> {
             );
             PaymentStatus::Held
         });
-        TransactionReport { ids: payment.ids, original: None, transfer_id: None, status }
+        TransactionReport {
+            ids: payment.ids,
+            original: None,
+            transfer_id: None,
+            status,
+            record: None,
+            is_received: false,
+        }
     });
     reports.collect()
 }

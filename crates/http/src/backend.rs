@@ -67,6 +67,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt>;
 
+    /// Creates receipts that cover exactly `positions`, on behalf of `bank`.
+    fn create_receipts(&self, bank: BankId, positions: Vec<Position>) -> impl Reply<Vec<Receipt>> {
+        let receipts = positions.into_iter().map(move |it| self.create_receipt(bank, it));
+        futures_util::future::try_join_all(receipts)
+    }
+
     /// Proves a transfer of the sender `bank` against `checkpoint`, by default the latest.
     /// Without a `source` region, the id must match only one transfer.
     fn prove_transfer(

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use zledger_api::{self as api, ProblemCode, Uuid};
 use zledger_types::{
     AccountId, AccountIdError, Amount, BankId, BulkIssuance, Currency, Genesis, MAX_BATCH_SIZE,
-    MAX_REFERENCE_BYTES, Principal, RegionId, Request, SupplyChange, Transfer,
+    MAX_REFERENCE_BYTES, Principal, Reference, RegionId, Request, SupplyChange, Transfer,
 };
 
 use crate::{
@@ -58,7 +58,8 @@ impl Validator {
             credit_account,
             amount: parse_amount(&document.amount, currency)?,
             currency,
-            reference: document.reference.map(validate_reference).transpose()?,
+            reference: (document.reference.map(validate_reference).transpose()?)
+                .map(|text| Reference::from_text(document.id.into(), text).into()),
             deadline_ms: document
                 .deadline
                 .map(|time| convert_timestamp("deadline", time))

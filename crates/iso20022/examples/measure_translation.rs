@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use jiff::Timestamp;
 use uuid::Uuid;
 use zledger_api::{
-    Direction, EntryKind, Position, StatementEncoder, StatementEntry, StatementLine,
+    Direction, EntryKind, Iso20022Payment, Position, StatementEncoder, StatementEntry,
+    StatementLine,
 };
 use zledger_iso20022::{Camt053Encoder, parse_message};
 use zledger_types::MAX_BATCH_SIZE;
@@ -57,7 +58,15 @@ fn create_entry() -> StatementLine {
         counterparty: Some("sg:1:1001".into()),
         amount: "125.50".into(),
         balance: "1000000.00".into(),
-        reference: Some(format!("INVOICE-4711 [pacs.008 digest=0123456789abcdef uetr={id}]")),
+        reference: Some("INVOICE-4711".into()),
+        iso20022: Some(Box::new(Iso20022Payment {
+            message_type: "pacs.008".into(),
+            end_to_end_id: Some("INVOICE-4711".into()),
+            instruction_id: None,
+            transaction_id: None,
+            uetr: Some(id),
+            rejection_code: None,
+        })),
         reason: None,
     })
 }

@@ -22,7 +22,7 @@ pub(crate) fn compute_digest(
     transaction: &Element,
     agents: [Option<&Element>; 2],
     settlement_date: Option<&str>,
-) -> u64 {
+) -> [u8; 8] {
     let mut digester = Digester::default();
     digester.0.update(id.0);
     digester.add_text(end_to_end_id);
@@ -30,7 +30,17 @@ pub(crate) fn compute_digest(
     let children = transaction.children.iter();
     let content = children.filter(|child| !EXCLUDED_NAMES.contains(&child.name.as_str()));
     digester.add_elements(content.chain(agents.into_iter().flatten()));
-    u64::from_be_bytes(digester.finish())
+    digester.finish()
+}
+
+/// Returns a digest that covers `digest` and `values`, and equals `digest` if there are none.
+pub(crate) fn extend_digest<'a>(digest: [u8; 8], values: impl Iterator<Item = &'a str>) -> [u8; 8] {
+    values.fold(digest, |digest, value| {
+        let mut digester = Digester::default();
+        digester.0.update(digest);
+        digester.add_text(value);
+        digester.finish()
+    })
 }
 
 /// SHA-256 over an unambiguous encoding.

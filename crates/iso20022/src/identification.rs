@@ -1,31 +1,29 @@
 //! The ids in a message, and the ledger's transfer id that follows from them.
 
 use uuid::Uuid;
-use zledger_types::TransferId;
+use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, TransferId};
 
 use crate::digest::Digester;
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
-const MAX_ID_LENGTH: usize = 35;
-
-/// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum PaymentType {
-    Customer,
-    Institution,
-}
-
-impl PaymentType {
-    pub const ALL: [Self; 2] = [Self::Customer, Self::Institution];
-
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Customer => "pacs.008",
-            Self::Institution => "pacs.009",
-        }
-    }
-}
+/// What senders put into an id that they do not have, in upper case and without punctuation.
+const PLACEHOLDERS: [&str; 14] = [
+    "NOTPROVIDED",
+    "NOTAVAILABLE",
+    "NOTAPPLICABLE",
+    "NOTSPECIFIED",
+    "NOTUSED",
+    "NONREF",
+    "NOREF",
+    "NOREFERENCE",
+    "NONE",
+    "NULL",
+    "NIL",
+    "NA",
+    "UNKNOWN",
+    "UNDEFINED",
+];
 
 /// The content of `PmtId`. Each text has 1 to 35 characters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,10 +56,29 @@ impl PaymentIds {
         match (self.uetr, &self.transaction_id) {
             (Some(uetr), _) if payment_type == PaymentType::Customer => Some(uetr.into()),
             (Some(uetr), _) => Some(hash_ids(&[payment_type.as_str(), "UETR", &uetr.to_string()])),
-            (None, Some(id)) => Some(hash_ids(&[payment_type.as_str(), "TxId", id])),
-            (None, None) => None,
+            (None, Some(id)) if !is_placeholder(id) => Some(hash_transaction_id(payment_type, id)),
+            (None, _) => None,
         }
     }
+
+    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId`.
+    pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
+        let id =
+            self.transaction_id.as_deref().filter(|id| self.uetr.is_none() && is_placeholder(id));
+        id.map(|id| hash_transaction_id(payment_type, id))
+    }
+}
+
+/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
+/// Transfer ids depend on the result, so it must never change.
+pub(crate) fn is_placeholder(id: &str) -> bool {
+    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
+    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
+    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
+}
+
+fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
+    hash_ids(&[payment_type.as_str(), "TxId", id])
 }
 
 /// Returns the transfer id of a payment that has neither UETR nor `TxId`. `repeat_count` is the
@@ -85,14 +102,14 @@ pub(crate) fn derive_fallback_id(
 pub(crate) fn read_id(parent: &Element, path: &str) -> Result<Option<String>, StatusReason> {
     match parent.find_text(path)? {
         Some(id) if !is_valid_id(id) => Err(ReasonCode::InvalidFileFormat.with_detail(format!(
-            "{path} must have at most {MAX_ID_LENGTH} characters and no control character: {id:?}"
+            "{path} must have at most {MAX_PAYMENT_ID_LENGTH} characters and no control character: {id:?}"
         ))),
         id => Ok(id.map(str::to_owned)),
     }
 }
 
-pub(crate) fn is_valid_id(id: &str) -> bool {
-    (1..=MAX_ID_LENGTH).contains(&id.chars().count()) && !id.contains(char::is_control)
+fn is_valid_id(id: &str) -> bool {
+    (1..=MAX_PAYMENT_ID_LENGTH).contains(&id.chars().count()) && !id.contains(char::is_control)
 }
 
 pub(crate) fn is_uetr(uuid: &Uuid) -> bool {

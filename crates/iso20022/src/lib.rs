@@ -9,25 +9,31 @@
 
 mod amount;
 mod digest;
+mod envelope;
 mod identification;
+mod instruction;
 mod message;
+mod party;
 mod payment;
-mod reference;
 mod report;
 mod routing;
+mod schedule;
 mod statement;
 mod status;
 mod status_query;
+mod summary;
+mod terms;
 mod xml;
 
 pub use identification::PaymentIds;
+pub use instruction::{Instruction, Payment, adopt_placeholder_record};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
-pub use payment::{Instruction, Payment};
-pub use report::{ReportSummary, StatusReport, TransactionReport, TransactionSummary};
-pub use routing::{Route, Router};
+pub use report::{ReportContext, StatusReport, TransactionReport};
+pub use routing::{Route, Router, RoutingContext};
 pub use statement::Camt053Encoder;
 pub use status::{PaymentStatus, ReasonCode, StatusReason};
 pub use status_query::StatusQuery;
+pub use summary::{ReportMismatch, ReportSummary, TransactionSummary};
 pub use xml::{MAX_DEPTH, MAX_ELEMENT_COUNT, XmlError};
 
 /// The media type of every message that this crate writes.

@@ -1,6 +1,9 @@
 //! Finds the one business message in a document, whatever wraps it.
 
-use crate::identification::{PaymentType, read_id};
+use zledger_types::PaymentType;
+
+use crate::envelope::Envelope;
+use crate::identification::read_id;
 use crate::payment::read_payments;
 use crate::status_query::read_status_queries;
 use crate::xml::{Element, parse_document};
@@ -61,7 +64,10 @@ pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
     let id = read_id(element, "GrpHdr/MsgId")?;
     let id = id.ok_or_else(|| element.describe_absence("GrpHdr/MsgId"))?;
     let body = match payment_type {
-        Some(payment_type) => read_payments(element, payment_type, &id).map(Body::Payments),
+        Some(payment_type) => {
+            read_payments(element, &Envelope::read(&root, element), payment_type, &id)
+                .map(Body::Payments)
+        }
         None => read_status_queries(element).map(Body::StatusQueries),
     };
     Ok(Message { header: MessageHeader { id, name }, body })

@@ -2,10 +2,11 @@
 
 use jiff::Timestamp;
 use uuid::Uuid;
-use zledger_types::TransferId;
+use zledger_types::{Genesis, RegionId, Status, Transfer, TransferId, TransferRecord};
 
-use crate::xml::{Element, XmlWriter, parse_document};
-use crate::{MessageError, MessageHeader, PaymentIds, PaymentStatus, StatusReason};
+use crate::statement::write_account_id;
+use crate::xml::XmlWriter;
+use crate::{MessageHeader, PaymentIds, PaymentStatus, StatusReason};
 
 const MAX_INFORMATION_LENGTH: usize = 105;
 
@@ -16,6 +17,21 @@ pub struct StatusReport {
     pub original: MessageHeader,
     /// One item per transaction, in order, or the reason why the whole message is rejected.
     pub transactions: Result<Vec<TransactionReport>, StatusReason>,
+    /// The receipts that cover the record of each transaction, in base64.
+    pub receipts: Vec<String>,
+}
+
+/// What a report says about itself and the region that sends it.
+#[derive(Clone, Copy)]
+pub struct ReportContext<'a> {
+    /// The report's `MsgId`.
+    pub id: Uuid,
+    /// The report's `CreDtTm`.
+    pub time: Timestamp,
+    /// The trust root, which names the regions.
+    pub genesis: &'a Genesis,
+    /// The region that has the records.
+    pub region: RegionId,
 }
 
 /// One `TxInfAndSts`.
@@ -29,41 +45,52 @@ pub struct TransactionReport {
     pub transfer_id: Option<TransferId>,
     /// The payment's status.
     pub status: PaymentStatus,
+    /// The record from which `status` follows, if there is one.
+    pub record: Option<TransferRecord>,
+    /// Whether the bank that asks has received the payment, and not sent it.
+    pub is_received: bool,
 }
 
 impl StatusReport {
     /// Returns the report as a bare `Document`.
-    pub fn encode(&self, report_id: Uuid, time: Timestamp) -> Vec<u8> {
+    pub fn encode(&self, context: ReportContext<'_>) -> Vec<u8> {
         let mut buffer = Vec::new();
         let mut writer = XmlWriter(&mut buffer);
         writer.open_document("pacs.002.001.10");
         writer.write_element("FIToFIPmtStsRpt", |writer| {
             writer.write_element("GrpHdr", |writer| {
-                writer.write_text("MsgId", &report_id.simple().to_string());
-                writer.write_text("CreDtTm", &format!("{time:.3}"));
+                writer.write_text("MsgId", &context.id.simple().to_string());
+                writer.write_text("CreDtTm", &format!("{:.3}", context.time));
             });
             writer.end_line();
             writer.write_element("OrgnlGrpInfAndSts", |writer| {
                 write_original(writer, &self.original);
-                writer.write_text("GrpSts", self.get_group_status());
+                let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
+                writer.write_text("GrpSts", get_group_status(codes));
                 write_reason(writer, self.transactions.as_ref().err());
             });
             writer.end_line();
             for transaction in self.transactions.iter().flatten() {
-                writer
-                    .write_element("TxInfAndSts", |writer| write_transaction(writer, transaction));
+                writer.write_element("TxInfAndSts", |writer| {
+                    write_transaction(writer, transaction, context)
+                });
                 writer.end_line();
+            }
+            if !self.receipts.is_empty() {
+                writer.write_supplement("Receipts", |writer| {
+                    self.receipts.iter().for_each(|receipt| writer.write_text("Receipt", receipt));
+                });
             }
         });
         writer.close("Document");
         writer.end_line();
         buffer
     }
+}
 
-    fn get_group_status(&self) -> &'static str {
-        let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
-        codes.reduce(|common, code| if code == common { common } else { "PART" }).unwrap_or("RJCT")
-    }
+/// Returns the common status, or `PART`. A message without transactions is rejected as a whole.
+pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> &'a str {
+    codes.reduce(|common, code| if code == common { common } else { "PART" }).unwrap_or("RJCT")
 }
 
 fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
@@ -71,8 +98,12 @@ fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
     writer.write_text("OrgnlMsgNmId", &original.name);
 }
 
-fn write_transaction(writer: &mut XmlWriter<'_>, transaction: &TransactionReport) {
-    let TransactionReport { ids, original, transfer_id, status } = transaction;
+fn write_transaction(
+    writer: &mut XmlWriter<'_>,
+    transaction: &TransactionReport,
+    context: ReportContext<'_>,
+) {
+    let TransactionReport { ids, original, transfer_id, status, record, is_received } = transaction;
     if let Some(original) = original {
         writer.write_element("OrgnlGrpInf", |writer| write_original(writer, original));
     }
@@ -81,9 +112,50 @@ fn write_transaction(writer: &mut XmlWriter<'_>, transaction: &TransactionReport
     writer.write_optional_text("OrgnlTxId", ids.transaction_id.as_deref());
     writer.write_optional_text("OrgnlUETR", ids.uetr.map(String::from).as_deref());
     writer.write_text("TxSts", status.get_code());
-    write_reason(writer, status.get_reason());
+    let received = record.as_ref().map(|record| &record.transfer).filter(|_| *is_received);
+    match (status.get_reason(), received) {
+        (None, Some(transfer)) => {
+            let detail = format!("an incoming payment from bank {}", transfer.debit_account.bank());
+            writer.write_text("StsRsnInf/AddtlInf", &detail);
+        }
+        (reason, _) => write_reason(writer, reason),
+    }
     let transfer_id = transfer_id.map(|id| Uuid::from(id).simple().to_string());
     writer.write_optional_text("ClrSysRef", transfer_id.as_deref());
+    if let Some(transfer) = received {
+        writer.write_element("OrgnlTxRef", |writer| {
+            write_transfer(writer, transfer, context.genesis)
+        });
+    }
+    if let Some(record) = record {
+        writer.write_supplement("Outcome", |writer| write_outcome(writer, record, context));
+    }
+}
+
+/// Senders choose their ids independently, so a receiver needs this to know which payment it is.
+fn write_transfer(writer: &mut XmlWriter<'_>, transfer: &Transfer, genesis: &Genesis) {
+    let amount = transfer.currency.format_amount(transfer.amount);
+    writer.write_amount("IntrBkSttlmAmt", &amount, transfer.currency.code());
+    for (name, id) in [("DbtrAcct", transfer.debit_account), ("CdtrAcct", transfer.credit_account)]
+    {
+        writer
+            .write_element(name, |writer| write_account_id(writer, &genesis.format_account_id(id)));
+    }
+}
+
+/// Writes the fields of a JSON outcome, which a receipt proves.
+fn write_outcome(writer: &mut XmlWriter<'_>, record: &TransferRecord, context: ReportContext<'_>) {
+    let (status, reason) = match record.status {
+        Status::Settled => ("settled", None),
+        Status::Held => ("held", None),
+        Status::Refunded(reason) => ("refunded", Some(reason.as_str())),
+        Status::Rejected(reason) => ("rejected", Some(reason.as_str())),
+    };
+    writer.write_text("Status", status);
+    writer.write_optional_text("Reason", reason);
+    writer.write_text("Region", context.genesis.get_region_name(context.region));
+    writer.write_text("Height", &record.position.height.to_string());
+    writer.write_text("Index", &record.position.index.to_string());
 }
 
 fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
@@ -99,56 +171,4 @@ fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
             rest = remainder;
         }
     });
-}
-
-/// What a client reads from a report.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReportSummary {
-    /// The message as a whole.
-    pub group: TransactionSummary,
-    /// Its transactions, in order.
-    pub transactions: Vec<TransactionSummary>,
-}
-
-/// The status of a transaction or of a whole message.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TransactionSummary {
-    /// `OrgnlEndToEndId`, `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`, whichever comes first.
-    pub original_id: String,
-    /// `TxSts` or `GrpSts`.
-    pub status: String,
-    /// The reason code.
-    pub reason: Option<String>,
-    /// The explanation of the reason.
-    pub detail: Option<String>,
-    /// The ledger's transfer id.
-    pub transfer_id: Option<Uuid>,
-}
-
-impl ReportSummary {
-    /// Parses the result of [`StatusReport::encode`].
-    pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
-        let document = parse_document(bytes)?;
-        let report = document.require_element("FIToFIPmtStsRpt")?;
-        let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
-        Ok(Self {
-            group: read_summary(report.require_element("OrgnlGrpInfAndSts")?, "GrpSts")?,
-            transactions: transactions.collect::<Result<_, _>>()?,
-        })
-    }
-}
-
-fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSummary, StatusReason> {
-    let id_names = ["OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR", "OrgnlMsgId"];
-    let mut ids = id_names.into_iter().flat_map(|name| element.list_children(name));
-    let read_detail = |reason: &Element| {
-        reason.list_children("AddtlInf").map(Element::get_text).collect::<Vec<_>>().join(" ")
-    };
-    Ok(TransactionSummary {
-        original_id: ids.next().map_or("", Element::get_text).to_owned(),
-        status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find_element("StsRsnInf")?.map(read_detail),
-        transfer_id: element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok()),
-    })
 }

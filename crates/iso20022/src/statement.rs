@@ -11,8 +11,7 @@ use zledger_api::{
     StatementSummary, StatementTotals,
 };
 
-use crate::identification::{hash_ids, is_uetr, is_valid_id};
-use crate::reference::Reference;
+use crate::identification::{hash_ids, is_uetr};
 use crate::xml::XmlWriter;
 use crate::{CONTENT_TYPE, ReasonCode};
 
@@ -70,7 +69,7 @@ impl Camt053Encoder {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);
-                writer.write_amount(amount, &self.currency);
+                writer.write_amount("Amt", amount, &self.currency);
                 writer.write_text("CdtDbtInd", "CRDT");
                 writer.write_text("Dt/DtTm", time);
             });
@@ -80,7 +79,7 @@ impl Camt053Encoder {
     fn write_entry(&self, writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
         let (time, position) = (entry.time.to_string(), &entry.position);
         writer.write_text("NtryRef", &entry.number.to_string());
-        writer.write_amount(&entry.amount, &self.currency);
+        writer.write_amount("Amt", &entry.amount, &self.currency);
         writer.write_text("CdtDbtInd", get_indicator(entry.direction));
         writer.write_optional_text("RvslInd", (entry.kind == EntryKind::Refund).then_some("true"));
         writer.write_text("Sts/Cd", "BOOK");
@@ -127,13 +126,14 @@ impl StatementEncoder for Camt053Encoder {
 
 fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
     let text = entry.reference.as_deref().filter(|text| !text.is_empty());
-    // Any sender can write such a reference, so its parts are checked against the schema's rules.
-    let reference = text.and_then(Reference::parse);
+    let payment = entry.iso20022.as_ref();
     writer.write_element("Refs", |writer| {
-        let end_to_end_id = reference.map(|reference| reference.end_to_end_id);
-        writer.write_optional_text("EndToEndId", end_to_end_id.filter(|id| is_valid_id(id)));
-        let uetr = reference.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
+        writer.write_optional_text("InstrId", payment.and_then(|it| it.instruction_id.as_deref()));
+        writer
+            .write_optional_text("EndToEndId", payment.and_then(|it| it.end_to_end_id.as_deref()));
+        let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
         writer.write_optional_text("UETR", uetr.filter(is_uetr).map(String::from).as_deref());
+        writer.write_optional_text("TxId", payment.and_then(|it| it.transaction_id.as_deref()));
         writer.write_text("ClrSysRef", entry.id.simple().encode_lower(&mut Uuid::encode_buffer()));
     });
     if let Some(account) = &entry.counterparty {
@@ -156,7 +156,7 @@ fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
 }
 
 /// Moves the region into `Issr` if a long region name makes the id too long for `Id`.
-fn write_account_id(writer: &mut XmlWriter<'_>, account: &str) {
+pub(crate) fn write_account_id(writer: &mut XmlWriter<'_>, account: &str) {
     let parts = account.split_once(':').filter(|_| account.len() > MAX_ACCOUNT_ID_LENGTH);
     writer.write_element("Id/Othr", |writer| {
         writer.write_text("Id", parts.map_or(account, |(_, rest)| rest));

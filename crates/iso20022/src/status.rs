@@ -4,63 +4,86 @@ use std::fmt;
 
 use zledger_types::{Reason, Status, Transfer};
 
-use crate::reference::Reference;
-
 /// The longest detail in characters, which bounds how much input a report repeats.
 const MAX_DETAIL_LENGTH: usize = 210;
 
-/// A code of the external code set `ExternalStatusReason1Code`, under its name in that set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the code set defines the variants")]
-pub enum ReasonCode {
-    TimeoutCreditorAgent,
-    IncorrectAccountNumber,
-    InvalidDebtorAccountNumber,
-    InvalidCreditorAccountNumber,
-    ClosedAccountNumber,
-    BlockedAccount,
-    TransactionForbidden,
-    PaymentNotReceived,
-    ZeroAmount,
-    NotAllowedAmount,
-    NotAllowedCurrency,
-    InsufficientFunds,
-    Duplication,
-    InvalidControlSum,
-    InvalidTransactionCurrency,
-    InvalidAmount,
-    InvalidNumberOfTransactions,
-    InvalidFileFormat,
-    Narrative,
-    InvalidDebtorBankIdentifier,
-    InvalidCreditorBankIdentifier,
+macro_rules! define_reason_codes {
+    ($($name:ident = $code:literal,)*) => {
+        /// A code of the external code set `ExternalStatusReason1Code`, under its name in that set.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[allow(missing_docs, reason = "the code set defines the variants")]
+        pub enum ReasonCode {
+            $($name,)*
+        }
+
+        impl ReasonCode {
+            /// The four-character code.
+            pub fn as_str(self) -> &'static str {
+                match self {
+                    $(Self::$name => $code,)*
+                }
+            }
+
+            fn parse(code: &str) -> Option<Self> {
+                match code {
+                    $($code => Some(Self::$name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+define_reason_codes! {
+    TimeoutCreditorAgent = "AB05",
+    IncorrectAccountNumber = "AC01",
+    InvalidDebtorAccountNumber = "AC02",
+    InvalidCreditorAccountNumber = "AC03",
+    ClosedAccountNumber = "AC04",
+    BlockedAccount = "AC06",
+    TransactionForbidden = "AG01",
+    TransactionNotSupported = "AG03",
+    PaymentNotReceived = "AG09",
+    ZeroAmount = "AM01",
+    NotAllowedAmount = "AM02",
+    NotAllowedCurrency = "AM03",
+    InsufficientFunds = "AM04",
+    Duplication = "AM05",
+    InvalidControlSum = "AM10",
+    InvalidTransactionCurrency = "AM11",
+    InvalidAmount = "AM12",
+    InvalidNumberOfTransactions = "AM18",
+    InvalidDate = "DT01",
+    FutureDateNotSupported = "DT04",
+    InvalidFileFormat = "FF01",
+    Narrative = "NARR",
+    InvalidDebtorBankIdentifier = "RC03",
+    InvalidCreditorBankIdentifier = "RC04",
+    InvalidCutOffTime = "TM01",
 }
 
 impl ReasonCode {
-    /// The four-character code.
-    pub fn as_str(self) -> &'static str {
+    /// Explains the code of a payment that was recorded as rejected for its message.
+    pub(crate) fn describe_rejection(self) -> &'static str {
         match self {
-            Self::TimeoutCreditorAgent => "AB05",
-            Self::IncorrectAccountNumber => "AC01",
-            Self::InvalidDebtorAccountNumber => "AC02",
-            Self::InvalidCreditorAccountNumber => "AC03",
-            Self::ClosedAccountNumber => "AC04",
-            Self::BlockedAccount => "AC06",
-            Self::TransactionForbidden => "AG01",
-            Self::PaymentNotReceived => "AG09",
-            Self::ZeroAmount => "AM01",
-            Self::NotAllowedAmount => "AM02",
-            Self::NotAllowedCurrency => "AM03",
-            Self::InsufficientFunds => "AM04",
-            Self::Duplication => "AM05",
-            Self::InvalidControlSum => "AM10",
-            Self::InvalidTransactionCurrency => "AM11",
-            Self::InvalidAmount => "AM12",
-            Self::InvalidNumberOfTransactions => "AM18",
-            Self::InvalidFileFormat => "FF01",
-            Self::Narrative => "NARR",
-            Self::InvalidDebtorBankIdentifier => "RC03",
-            Self::InvalidCreditorBankIdentifier => "RC04",
+            Self::InvalidDebtorBankIdentifier => {
+                "no bank on the debtor's side is in the directory, or one agent names two banks"
+            }
+            Self::InvalidCreditorBankIdentifier => {
+                "no bank on the creditor's side is in the directory, or one agent names two banks"
+            }
+            Self::TransactionForbidden => "the paying bank or account is not the sender's",
+            Self::InvalidDebtorAccountNumber => {
+                "the debit account does not exist, or the bank has no default for the currency"
+            }
+            Self::InvalidCreditorAccountNumber => {
+                "the credit account is malformed, another bank's or the debit account, or the bank \
+                 has no default for the currency"
+            }
+            Self::FutureDateNotSupported => "the payment was not yet due when it first arrived",
+            Self::InvalidCutOffTime => "the payment arrived after its time limit",
+            Self::Duplication => "it was flagged as a duplicate, and had no UETR or TxId",
+            _ => "the message that first had this id could not be settled as it instructed",
         }
     }
 
@@ -112,23 +135,24 @@ pub enum PaymentStatus {
 impl PaymentStatus {
     /// Returns the status of the recorded `transfer`, which any route may have sent.
     pub fn from_ledger(transfer: &Transfer, status: Status) -> Self {
-        let reference = || transfer.reference.as_deref().and_then(Reference::parse);
-        Self::Rejected(match status {
+        let (reason, prefix) = match status {
             Status::Settled => return Self::Settled,
             Status::Held => return Self::Held,
-            Status::Refunded(reason) => ReasonCode::from_ledger(reason)
-                .with_detail(format!("refunded: {}", reason.as_str())),
-            Status::Rejected(reason) => match (reason, reference()) {
-                (_, Some(Reference { routing_failure: Some(failure), .. })) => {
-                    failure.get_code().with_detail(failure)
-                }
-                // Only a payment from a message has its debit account checked beforehand.
-                (Reason::AccountNotFound, None) => {
-                    ReasonCode::IncorrectAccountNumber.with_detail(reason.as_str())
-                }
-                _ => ReasonCode::from_ledger(reason).with_detail(reason.as_str()),
-            },
-        })
+            Status::Refunded(reason) => (reason, "refunded: "),
+            Status::Rejected(reason) => (reason, ""),
+        };
+        let payment = transfer.get_payment();
+        if let Some(code) = payment.as_ref().and_then(|it| it.rejection_code.as_deref()) {
+            let code = ReasonCode::parse(code).unwrap_or(ReasonCode::Narrative);
+            return Self::Rejected(code.with_detail(code.describe_rejection()));
+        }
+        let code = match (status, payment) {
+            (_, Some(_)) if reason == Reason::DeadlineExpired => ReasonCode::InvalidCutOffTime,
+            // Only a payment from a message has its debit account checked beforehand.
+            (Status::Rejected(Reason::AccountNotFound), None) => ReasonCode::IncorrectAccountNumber,
+            _ => ReasonCode::from_ledger(reason),
+        };
+        Self::Rejected(code.with_detail(format!("{prefix}{}", reason.as_str())))
     }
 
     /// Returns the code in `TxSts`.

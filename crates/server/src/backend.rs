@@ -73,6 +73,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_transfers(bank, ids)
     }
 
+    fn create_receipts(&self, bank: BankId, positions: Vec<Position>) -> impl Reply<Vec<Receipt>> {
+        self.service.create_receipts(bank, positions)
+    }
+
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt> {
         self.service.create_receipt(bank, position)
     }

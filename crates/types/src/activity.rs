@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{AccountId, Amount, Currency, Position, Reason, Tally, TransferId};
+use crate::{AccountId, Amount, Currency, Position, Reason, Reference, Tally, TransferId};
 
 /// The part that one account has in an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,8 @@ pub struct AccountEntry {
     pub counterparty: Option<AccountId>,
     /// `None` for a status change.
     pub money: Option<(Amount, Currency)>,
-    /// The sender's text.
-    pub reference: Option<Box<str>>,
+    /// The sender's text or payment ids.
+    pub reference: Option<Box<Reference>>,
     /// The cause of a rejection or a refund.
     pub reason: Option<Reason>,
 }

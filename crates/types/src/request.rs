@@ -1,14 +1,17 @@
 //! What clients ask the ledger to do, and the outcomes that it records.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AdminRequest, Amount, BankId, Currency, ProtocolVersion, RequestKey, TransferId,
+    AccountId, AdminRequest, Amount, BankId, Currency, PaymentDetails, ProtocolVersion, Reference,
+    RequestKey, TransferId,
 };
 
 /// The largest number of items in one batch or bulk issuance.
 pub const MAX_BATCH_SIZE: usize = 8192;
-/// The largest length of [`Transfer::reference`] in bytes.
+/// The largest length of the text of [`Transfer::reference`] in bytes.
 pub const MAX_REFERENCE_BYTES: usize = 140;
 
 /// A client's write. The debited or changed account is in the region that orders it.
@@ -70,6 +73,13 @@ impl Request {
             (Self::Administer(new), Self::Administer(old)) => {
                 (new.id, &new.action) == (old.id, &old.action)
             }
+            // Release 0.1 recorded every text as `Text`.
+            (Self::Transfer(new), Self::Transfer(old)) => match new.reference.as_deref() {
+                Some(Reference::Literal(text)) if new != old => {
+                    *old == Transfer { reference: Some(text.as_ref().into()), ..new.clone() }
+                }
+                _ => new == old,
+            },
             _ => self == recorded,
         }
     }
@@ -112,8 +122,9 @@ pub struct Transfer {
     pub amount: Amount,
     /// The currency of both accounts.
     pub currency: Currency,
-    /// The bank's own text, at most [`MAX_REFERENCE_BYTES`] long.
-    pub reference: Option<Box<str>>,
+    /// The bank's own text, or the ids of its ISO 20022 payment.
+    #[serde(with = "crate::reference")]
+    pub reference: Option<Box<Reference>>,
     /// The Unix time after which the payee's region refuses the transfer, by its own clock.
     pub deadline_ms: Option<u64>,
 }
@@ -121,7 +132,17 @@ pub struct Transfer {
 impl Transfer {
     /// Returns the lowest version that has the transfer.
     pub fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V1
+        self.reference.as_ref().map_or(ProtocolVersion::V1, |reference| reference.get_version())
+    }
+
+    /// Returns the text of `reference`.
+    pub fn get_reference_text(&self) -> Option<&str> {
+        self.reference.as_deref().map(Reference::get_text)
+    }
+
+    /// Returns the payment, if the transfer came from an ISO 20022 message.
+    pub fn get_payment(&self) -> Option<Cow<'_, PaymentDetails>> {
+        self.reference.as_ref()?.get_payment(self.id)
     }
 
     /// Returns the idempotency key.

@@ -13,7 +13,7 @@ from promise_checker.activity import (
 )
 from promise_checker.formats import Position
 from promise_checker.history import History, get_position, get_query, get_region, parse_time
-from promise_checker.iso20022 import remove_digest
+from promise_checker.iso20022 import remove_summary
 from promise_checker.model import END_INDEX, Model
 from promise_checker.money import format_amount, parse_amount
 from promise_checker.readers import list_feed_events
@@ -66,7 +66,7 @@ def _parse_event(event: Json) -> Entry:
         event.get("counterparty"),
         parse_amount(event["amount"], currency) if currency else 0,
         currency,
-        remove_digest(event.get("reference")),
+        remove_summary(event.get("reference")),
         event.get("reason"),
     )
 

@@ -56,7 +56,7 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
         std::fs::write(&path, &reply)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let ReportSummary { group, transactions } = summary;
+    let ReportSummary { group, transactions, .. } = summary;
     let (count, id) = (transactions.len(), group.original_id);
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
     let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
@@ -71,9 +71,12 @@ fn read_message(path: &Path) -> Result<Vec<u8>> {
     Ok(message)
 }
 
-fn print_summary(json: bool, ReportSummary { group, transactions }: &ReportSummary) -> Result<()> {
+fn print_summary(
+    json: bool,
+    ReportSummary { group, transactions, .. }: &ReportSummary,
+) -> Result<()> {
     let format_row = |label: &str, summary: &TransactionSummary| {
-        let TransactionSummary { original_id, status, reason, detail, transfer_id } =
+        let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } =
             summary.clone();
         let transfer_id = transfer_id.map(String::from).unwrap_or_default();
         let (reason, detail) = (reason.unwrap_or_default(), detail.unwrap_or_default());
@@ -88,7 +91,7 @@ fn print_summary(json: bool, ReportSummary { group, transactions }: &ReportSumma
 }
 
 fn convert_summary(summary: &TransactionSummary) -> Value {
-    let TransactionSummary { original_id, status, reason, detail, transfer_id } = summary;
+    let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } = summary;
     json!({
         "id": original_id, "status": status, "reason": reason, "detail": detail,
         "transfer_id": transfer_id,

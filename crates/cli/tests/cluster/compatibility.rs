@@ -5,6 +5,7 @@
 //! keep a reader for the old format, and add a set as `docs/formats.md` describes.
 
 mod archive;
+mod payments;
 mod replies;
 mod writer;
 

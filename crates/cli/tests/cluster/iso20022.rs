@@ -1,7 +1,8 @@
 //! ISO 20022 messages settle through the directory, once, and only on the sender's accounts.
 
 mod new_bank;
-mod payment;
+pub mod payment;
+mod semantics;
 mod statements;
 
 use std::time::Duration;
@@ -88,7 +89,7 @@ async fn bank_cannot_debit_or_learn_about_another_bank() {
     let payment = Payment::new(BICS[0], BICS[1], 10);
     assert_eq!(cluster.query_status("bank-1", &payment).await, "PDNG AG09");
     assert_eq!(cluster.send_payments(&[&payment]).await, ["ACSC"]);
-    assert_eq!(cluster.query_status("bank-2", &payment).await, "PDNG AG09");
+    assert_eq!(cluster.query_status("bank-3", &payment).await, "PDNG AG09");
     let copy = send_message(cluster.get_client("bank-2"), format_message(&[&payment])).await;
     assert_eq!(copy.unwrap(), ["RJCT AG01"]);
     assert_eq!(cluster.query_status("bank-1", &payment).await, "ACSC");

@@ -188,7 +188,9 @@ fn render_proof(history: &History, proof: &TransferProof, kinds: &str) -> Value 
         "amount": transfer.currency.format_amount(transfer.amount),
         "currency": transfer.currency.code(),
     });
-    if let (Some(reference), Some(deadline_ms)) = (&transfer.reference, transfer.deadline_ms) {
+    if let (Some(reference), Some(deadline_ms)) =
+        (transfer.get_reference_text(), transfer.deadline_ms)
+    {
         content["reference"] = json!(reference);
         content["deadline"] = json!(jiff::Timestamp::from_millisecond(deadline_ms as i64).unwrap());
     }

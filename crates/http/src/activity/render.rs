@@ -7,7 +7,7 @@ use zledger_types::{
 };
 
 use super::{FeedCursors, FeedPosition, encode_statement_cursor};
-use crate::render::{Renderer, convert_reason, convert_time, render_tally};
+use crate::render::{Renderer, convert_reason, convert_time, render_payment, render_tally};
 
 impl Renderer {
     /// Renders `entries`, which follow `after_sequence`.
@@ -29,7 +29,12 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
-            reference: entry.reference.map(Into::into),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(render_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -75,7 +80,12 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
-            reference: entry.reference.map(Into::into),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(render_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -89,7 +99,12 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
-            reference: entry.reference.map(Into::into),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(render_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
         }
     }
 }

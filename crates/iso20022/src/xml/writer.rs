@@ -5,6 +5,7 @@ use quick_xml::escape::partial_escape;
 use super::is_xml_character;
 
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+const SUPPLEMENT_NAMESPACE: &str = "urn:zledger:pacs.002:1";
 
 /// A writer whose `path` parameters are constant element names separated by `/`.
 ///
@@ -64,9 +65,18 @@ impl XmlWriter<'_> {
         }
     }
 
-    /// Writes `Amt`. Neither value may need escaping.
-    pub fn write_amount(&mut self, amount: &str, currency: &str) {
-        self.append(["<Amt Ccy=\"", currency, "\">", amount, "</Amt>"]);
+    /// Writes the amount element `name`. Neither value may need escaping.
+    pub fn write_amount(&mut self, name: &str, amount: &str, currency: &str) {
+        self.append(["<", name, " Ccy=\"", currency, "\">", amount, "</", name, ">"]);
+    }
+
+    /// Writes `SplmtryData` with the element `name`, in the ledger's own namespace.
+    pub fn write_supplement(&mut self, name: &str, write_content: impl FnOnce(&mut Self)) {
+        self.write_element("SplmtryData/Envlp", |writer| {
+            writer.append(["<", name, " xmlns=\"", SUPPLEMENT_NAMESPACE, "\">"]);
+            write_content(writer);
+            writer.close(name);
+        });
     }
 
     fn append_escaped(&mut self, text: &str) {

@@ -9,7 +9,7 @@ use crate::support::Ledger;
 
 #[test]
 fn an_invalid_change_leaves_the_directory_unchanged() {
-    let Ledger { genesis, mut directory } = Ledger::new();
+    let Ledger { genesis, mut directory, .. } = Ledger::new();
     let (original, euro) = (directory.clone(), "EUR".parse().unwrap());
     for change in [
         AddBank { bank: BankId(0), home_region: RegionId(0) },

@@ -2,7 +2,7 @@
 
 use zledger_iso20022::{MAX_DEPTH, MAX_ELEMENT_COUNT, MessageError, XmlError, parse_message};
 
-use crate::support::{Ledger, NAMESPACE, edit_message, parse_instruction};
+use crate::support::{Ledger, NAMESPACE, edit_message, get_resend_status, parse_instruction};
 
 fn assert_same_payment(variant: impl AsRef<[u8]>) {
     let ledger = Ledger::new();
@@ -38,11 +38,13 @@ fn envelopes_prefixes_and_versions_do_not_change_the_payment() {
         bare.replace("12.50", "<![CDATA[ +012.]]>5<!-- c -->&#48;00 ").replace("SGSG", "SGSGXXX"),
         bare.replace("<ChrgBr>SHAR</ChrgBr>", "")
             .replace("</Cdtr>", "</Cdtr><ChrgBr>SHAR</ChrgBr>"),
-        bare.replace("M-1", "M-2").replace("I-1", "I-2").replace("2026-03-01", "2026-03-02"),
+        bare.replace("M-1", "M-2").replace("2026-03-01", "2026-03-02"),
         unqualified,
     ] {
         assert_same_payment(variant);
     }
+    let original = Ledger::new().create_transfer(&parse_instruction(&bare).unwrap());
+    assert_eq!(get_resend_status(&bare.replace("I-1", "I-2"), &original), "ACSC");
     let header = parse_message(bare.replace("001.08", "001.13").as_bytes()).unwrap().header;
     assert_eq!((&*header.id, &*header.name), ("M-1", "pacs.008.001.13"));
 }

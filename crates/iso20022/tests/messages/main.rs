@@ -2,7 +2,10 @@
 
 mod directory;
 mod forms;
+mod identity;
 mod payments;
 mod routing;
 mod status;
 mod support;
+mod terms;
+mod versions;

@@ -1,6 +1,6 @@
 //! Amounts, totals and ids.
 
-use zledger_types::{MAX_BATCH_SIZE, MAX_REFERENCE_BYTES};
+use zledger_types::{MAX_BATCH_SIZE, ProtocolVersion};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_message, format_transaction, parse_instruction,
@@ -90,9 +90,12 @@ fn ids_and_digests_are_stable() {
             "3df1ff88-f2da-8faf-8534-a915d38d2900"
         ]
     );
-    let transfer = Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap());
+    let instruction = parse_instruction(edit_message(&[])).unwrap();
+    let digest = Ledger::new().create_transfer(&instruction).get_payment().unwrap().digest;
+    assert_eq!(u64::from_be_bytes(digest), 0xe942_a268_f658_c325);
+    let ledger = Ledger { version: ProtocolVersion::V1, ..Ledger::new() };
     assert_eq!(
-        &*transfer.reference.unwrap(),
+        ledger.create_transfer(&instruction).get_reference_text().unwrap(),
         format!("E-1 [pacs.008 digest=e942a268f658c325 uetr={UETR}]")
     );
 }
@@ -103,12 +106,4 @@ fn equal_payments_without_ids_are_distinct_within_a_message() {
     let payments = parse_payments(format_message(&[transaction.clone(), transaction])).unwrap();
     let [first, second] = [0, 1].map(|index| payments[index].instruction.as_ref().unwrap().id);
     assert_ne!(first, second);
-}
-
-#[test]
-fn the_longest_reference_fits() {
-    let message = edit_message(&[("E-1", &"\u{1f600}".repeat(35)), ("CCCCDEFF", "ZZZZDEFF")]);
-    let transfer = Ledger::new().create_transfer(&parse_instruction(message).unwrap());
-    let reference = transfer.reference.unwrap();
-    assert!(reference.len() <= MAX_REFERENCE_BYTES && reference.ends_with("rejected=RC04]"));
 }

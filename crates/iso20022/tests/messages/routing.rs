@@ -1,24 +1,15 @@
 //! The accounts that bank 1's payments get.
 
-use zledger_types::{BankId, DirectoryChange, Reason, Status};
+use zledger_types::{BankId, DirectoryChange};
 
-use crate::support::{Ledger, edit_message, format_agent, parse_instruction};
+use crate::support::{Ledger, edit_message, format_account, format_agent};
 
-/// Returns the debit and credit accounts, or the code of the recorded rejection.
 fn route(ledger: &Ledger, edits: &[(&str, &str)]) -> String {
-    let instruction = parse_instruction(edit_message(edits)).unwrap();
-    let transfer = ledger.create_transfer(&instruction);
-    assert_eq!(transfer.debit_account.bank(), BankId(1));
-    if transfer.credit_account.bank() == BankId::TREASURY {
-        let recorded = (&transfer, Status::Rejected(Reason::AccountNotFound));
-        return instruction.get_status(Some(recorded)).get_reason().unwrap().code.as_str().into();
-    }
-    let accounts = [transfer.debit_account, transfer.credit_account];
-    accounts.map(|account| ledger.genesis.format_account_id(account)).join(" ")
+    ledger.route_message(&edit_message(edits))
 }
 
 fn prepend_account(name: &str, id: &str) -> String {
-    format!("<{name}><Id><Othr><Id>{id}</Id></Othr></Id></{name}><Cdtr>")
+    format!("{}<Cdtr>", format_account(name, id))
 }
 
 #[test]
@@ -47,6 +38,8 @@ fn agents_select_default_accounts() {
         (("<BICFI>CCCCDEFFXXX</BICFI>", ""), "RC04"),
         (("CCCCDEFF", "AAAASGSG"), "AC03"),
         (("EUR", "USD"), "AC02"),
+        (("XXX</BICFI>", &format!("XXX</BICFI>{member}")), "RC04"),
+        (("SGSG</BICFI>", &format!("SGSG</BICFI>{member}")), "RC03"),
     ] {
         assert_eq!(route(&ledger, &[edit]), expected, "{edit:?}");
     }
@@ -60,6 +53,11 @@ fn ledger_accounts_override_the_defaults() {
         ("DbtrAgtAcct", "sg:1:7", "sg:1:7 fra:3:30"),
         ("CdtrAcct", "sg:3:7", "sg:1:10 sg:3:7"),
         ("CdtrAcct", "DE02120300000000202051", "sg:1:10 fra:3:30"),
+        ("IntrmyAgt1Acct", "sg:3:7", "sg:1:10 sg:3:7"),
+        ("PrvsInstgAgt1Acct", "sg:1:7", "sg:1:7 fra:3:30"),
+        ("CdtrAcct", "customer:7", "sg:1:10 fra:3:30"),
+        ("CdtrAcct", "fra:37", "AC03"),
+        ("DbtrAcct", "sg:1:7:1", "AC02"),
         ("DbtrAcct", "sg:2:20", "AG01"),
         ("DbtrAcct", "SG:1:7", "AC02"),
         ("CdtrAcct", "sg:2:20", "AC03"),
@@ -75,4 +73,31 @@ fn ledger_accounts_need_no_directory_entry() {
         (prepend_account("DbtrAcct", "sg:1:5"), prepend_account("CdtrAcct", "sg:2:6"));
     let edits = [("<Cdtr>", &*debit), ("<Cdtr>", &credit), ("AAAA", "YYYY"), ("CCCC", "ZZZZ")];
     assert_eq!(route(&Ledger::new(), &edits), "sg:1:5 sg:2:6");
+}
+
+#[test]
+fn every_ledger_account_of_a_side_must_agree() {
+    let format_pair = |names: [&str; 2], ids: [&str; 2]| {
+        format_account(names[0], ids[0]) + &format_account(names[1], ids[1])
+    };
+    let with_currency = |code| format_account("DbtrAcct", "sg:1:7").replace("</DbtrAcct>", code);
+    for (accounts, expected) in [
+        (format_pair(["DbtrAcct", "DbtrAgtAcct"], ["sg:1:7"; 2]), "sg:1:7 fra:3:30"),
+        (format_pair(["DbtrAcct", "DbtrAgtAcct"], ["sg:1:7", "sg:1:8"]), "AC02"),
+        (format_pair(["CdtrAcct", "IntrmyAgt2Acct"], ["sg:3:7", "sg:3:8"]), "AC03"),
+        ("<CdtrAcct><Id><IBAN>sg:3:7</IBAN></Id></CdtrAcct>".into(), "sg:1:10 sg:3:7"),
+        ("<CdtrAcct><Prxy><Id>sg:3:7</Id></Prxy></CdtrAcct>".into(), "sg:1:10 sg:3:7"),
+        (
+            format_account("CdtrAcct", "3:7").replace("</Othr>", "<Issr>sg</Issr></Othr>"),
+            "sg:1:10 sg:3:7",
+        ),
+        (with_currency("<Ccy>EUR</Ccy></DbtrAcct>"), "sg:1:7 fra:3:30"),
+        (with_currency("<Ccy>USD</Ccy></DbtrAcct>"), "AM03"),
+    ] {
+        assert_eq!(
+            route(&Ledger::new(), &[("<Cdtr>", &format!("{accounts}<Cdtr>"))]),
+            expected,
+            "{accounts}"
+        );
+    }
 }

@@ -3,19 +3,14 @@
 use jiff::Timestamp;
 use uuid::Uuid;
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportSummary, StatusQuery, StatusReport, parse_message,
+    Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
 };
-use zledger_types::{Position, Reason, Status, Transfer, TransferRecord};
+use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
 
 use crate::support::{
-    Ledger, UETR, edit_message, format_message, format_transaction, parse_instruction,
-    parse_payments,
+    Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
+    parse_instruction, parse_payments,
 };
-
-fn format_status(status: &PaymentStatus) -> String {
-    let reason = status.get_reason().map(|reason| format!(" {}", reason.code.as_str()));
-    format!("{}{}", status.get_code(), reason.unwrap_or_default())
-}
 
 fn parse_query(content: &str) -> StatusQuery {
     let message = format!(
@@ -35,7 +30,8 @@ fn answer_query(content: &str, settled: &[Transfer]) -> String {
     let create_record =
         |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
     let records: Vec<_> = matches.map(create_record).collect();
-    format_status(&query.create_report(&records).status)
+    let records = Vec::from_iter(&records);
+    format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
 }
 
 #[test]
@@ -50,7 +46,7 @@ fn outcomes_map_to_codes() {
         (Status::Rejected(Reason::AccountFrozen), "RJCT AC06"),
         (Status::Rejected(Reason::CurrencyMismatch), "RJCT AM03"),
         (Status::Refunded(Reason::AccountClosed), "RJCT AC04"),
-        (Status::Refunded(Reason::DeadlineExpired), "RJCT AB05"),
+        (Status::Refunded(Reason::DeadlineExpired), "RJCT TM01"),
     ] {
         assert_eq!(format_status(&instruction.get_status(Some((&transfer, status)))), expected);
     }
@@ -59,7 +55,7 @@ fn outcomes_map_to_codes() {
 #[test]
 fn other_content_under_the_same_id_is_a_duplicate() {
     let original = Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap());
-    assert!(!original.reference.as_ref().unwrap().contains("Muster"));
+    assert!(!format!("{original:?}").contains("Muster"));
     for edit in
         [("12.50", "12.51"), ("EUR", "USD"), ("Erika", "Max"), ("CCCC", "BBBB"), ("E-1", "E-2")]
     {
@@ -119,17 +115,24 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
 
 #[test]
 fn a_report_keeps_text_and_has_a_group_status() {
+    let genesis = &Ledger::new().genesis;
     let create_report = |status| {
         let query = parse_query("<OrgnlTxId>&lt;a&gt; &amp; b</OrgnlTxId>");
-        zledger_iso20022::TransactionReport { status, ..query.create_report(&[]) }
+        zledger_iso20022::TransactionReport {
+            status,
+            ..query.create_report(&[], BankId(1), genesis)
+        }
     };
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
     let transactions = [PaymentStatus::Settled, PaymentStatus::Rejected(reason.clone())];
     let report = StatusReport {
         original: parse_message(edit_message(&[]).as_bytes()).unwrap().header,
         transactions: Ok(transactions.map(create_report).into()),
+        receipts: Vec::new(),
     };
-    let summary = ReportSummary::parse(&report.encode(Uuid::nil(), Timestamp::UNIX_EPOCH)).unwrap();
+    let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+    let summary =
+        ReportSummary::parse(&report.encode(ReportContext { id, time, genesis, region })).unwrap();
     assert_eq!((&*summary.group.original_id, &*summary.group.status), ("M-1", "PART"));
     assert_eq!(summary.transactions[0].original_id, "<a> & b");
     assert_eq!(summary.transactions[1].reason.as_deref(), Some("AM12"));
@@ -142,5 +145,37 @@ fn a_query_for_a_whole_message_is_not_rejected() {
                    </OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf></FIToFIPmtStsReq>";
     let body = parse_message(message.as_bytes()).unwrap().body;
     let Ok(Body::StatusQueries(mut queries)) = body else { panic!("{body:?}") };
-    assert_eq!(format_status(&queries.remove(0).create_report(&[]).status), "PDNG NARR");
+    let report = queries.remove(0).create_report(&[], BankId(1), &Ledger::new().genesis);
+    assert_eq!(format_status(&report.status), "PDNG NARR");
+}
+
+#[test]
+fn a_query_is_answered_only_about_the_payment_that_it_describes() {
+    let transfers = [Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap())];
+    let describe = |content: &str| format!("<OrgnlTxRef>{content}</OrgnlTxRef>");
+    for (content, expected) in [
+        ("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>".to_owned(), "ACSC"),
+        ("<OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>".to_owned(), "ACSC"),
+        ("<OrgnlEndToEndId>E-2</OrgnlEndToEndId>".to_owned(), "PDNG NARR"),
+        (describe("<IntrBkSttlmAmt Ccy='EUR'>12.5</IntrBkSttlmAmt>"), "ACSC"),
+        (describe("<IntrBkSttlmAmt Ccy='EUR'>125</IntrBkSttlmAmt>"), "PDNG NARR"),
+        (describe(&format_account("DbtrAcct", "sg:1:10")), "ACSC"),
+        (describe(&format_account("DbtrAcct", "sg:2:20")), "PDNG NARR"),
+        (describe(&format_account("CdtrAcct", "fra:3:31")), "PDNG NARR"),
+    ] {
+        let query = format!("<OrgnlUETR>{UETR}</OrgnlUETR>{content}");
+        assert_eq!(answer_query(&query, &transfers), expected, "{content}");
+    }
+    let by_ledger_id = format!("<ClrSysRef>{}</ClrSysRef>", UETR.replace('-', ""));
+    assert_eq!(answer_query(&by_ledger_id, &transfers), "ACSC");
+}
+
+#[test]
+fn a_query_for_too_many_messages_is_not_shortened() {
+    let group =
+        "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>p</OrgnlMsgNmId></OrgnlGrpInf>";
+    let groups = group.repeat(zledger_types::MAX_BATCH_SIZE + 1);
+    let message =
+        format!("<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr>{groups}</FIToFIPmtStsReq>");
+    assert_eq!(parse_message(message.as_bytes()).unwrap().body.unwrap_err().code.as_str(), "AM18");
 }

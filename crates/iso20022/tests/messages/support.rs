@@ -1,7 +1,13 @@
 //! A ledger with two regions, and builders of messages.
 
-use zledger_iso20022::{Body, Instruction, Payment, Router, StatusReason, parse_message};
-use zledger_types::{BankId, Directory, DirectoryChange, Genesis, PublicKey, Region, Transfer};
+use jiff::Timestamp;
+use zledger_iso20022::{
+    Body, Instruction, Payment, PaymentStatus, Router, RoutingContext, StatusReason, parse_message,
+};
+use zledger_types::{
+    BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Region,
+    Status, Transfer,
+};
 
 pub const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
 pub const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
@@ -9,6 +15,8 @@ pub const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
 pub struct Ledger {
     pub genesis: Genesis,
     pub directory: Directory,
+    pub version: ProtocolVersion,
+    pub time: Timestamp,
 }
 
 impl Ledger {
@@ -21,7 +29,8 @@ impl Ledger {
         };
         let regions = vec![create_region("sg", &[1, 2]), create_region("fra", &[3])];
         let genesis = Genesis::new(regions).unwrap();
-        let mut ledger = Self { directory: Directory::new(&genesis), genesis };
+        let (version, time) = (ProtocolVersion::V2, "2026-03-02T12:00:00Z".parse().unwrap());
+        let mut ledger = Self { directory: Directory::new(&genesis), genesis, version, time };
         for (bic, account) in
             [("AAAASGSG", "sg:1:10"), ("BBBBSGSG", "sg:2:20"), ("CCCCDEFF", "fra:3:30")]
         {
@@ -38,9 +47,51 @@ impl Ledger {
 
     /// Returns the transfer that bank 1 would submit.
     pub fn create_transfer(&self, instruction: &Instruction) -> Transfer {
-        let router = Router::new(&self.genesis, &self.directory, BankId(1)).unwrap();
-        router.route_payment(instruction).create_transfer(instruction, true)
+        let Self { ref genesis, ref directory, version, time } = *self;
+        let time_ms = time.as_millisecond() as u64;
+        let router =
+            Router::new(RoutingContext { genesis, directory, version, time_ms }, BankId(1));
+        router.unwrap().route_payment(instruction).create_transfer(instruction, true)
     }
+
+    /// Returns the accounts and any deadline of the payment in `message`, or the code of its
+    /// recorded rejection.
+    pub fn route_message(&self, message: &str) -> String {
+        let instruction = parse_instruction(message).unwrap();
+        let transfer = self.create_transfer(&instruction);
+        assert_eq!(transfer.debit_account.bank(), BankId(1));
+        if transfer.credit_account.bank() == BankId::TREASURY {
+            let recorded = (&transfer, Status::Rejected(Reason::AccountNotFound));
+            return instruction
+                .get_status(Some(recorded))
+                .get_reason()
+                .unwrap()
+                .code
+                .as_str()
+                .into();
+        }
+        let accounts = [transfer.debit_account, transfer.credit_account];
+        let accounts = accounts.map(|account| self.genesis.format_account_id(account)).join(" ");
+        let deadline =
+            transfer.deadline_ms.map(|it| Timestamp::from_millisecond(it as i64).unwrap());
+        deadline.map_or(accounts.clone(), |deadline| format!("{accounts} {deadline}"))
+    }
+}
+
+pub fn format_status(status: &PaymentStatus) -> String {
+    let reason = status.get_reason().map(|reason| format!(" {}", reason.code.as_str()));
+    format!("{}{}", status.get_code(), reason.unwrap_or_default())
+}
+
+/// Returns the status of the payment in `message`, whose id has the settled transfer `original`.
+pub fn get_resend_status(message: &str, original: &Transfer) -> String {
+    format_status(
+        &parse_instruction(message).unwrap().get_status(Some((original, Status::Settled))),
+    )
+}
+
+pub fn format_account(name: &str, id: &str) -> String {
+    format!("<{name}><Id><Othr><Id>{id}</Id></Othr></Id></{name}>")
 }
 
 fn create_key() -> PublicKey {

@@ -1,6 +1,6 @@
 //! Reads of accounts and transfers.
 
-use std::{io, slice};
+use std::io;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
@@ -99,13 +99,28 @@ impl<P: Ports> Service<P> {
         bank: BankId,
         position: Position,
     ) -> Result<Receipt, ServiceError> {
-        let signer = self.get_signer(position.height)?;
-        let range = position.index..position.index + 1;
-        self.read_blocks(bank, 1, &mut Vec::new(), |reader| {
-            Ok(reader
-                .read_block(position)?
-                .create_receipts(slice::from_ref(&range), &signer)?
-                .remove(0))
+        Ok(self.create_receipts(bank, vec![position]).await?.remove(0))
+    }
+
+    /// Creates one receipt for each run of consecutive `positions`, and reads each block once.
+    pub async fn create_receipts(
+        &self,
+        bank: BankId,
+        mut positions: Vec<Position>,
+    ) -> Result<Vec<Receipt>, ServiceError> {
+        positions.sort_unstable();
+        positions.dedup();
+        let Some(last) = positions.last() else { return Ok(Vec::new()) };
+        let signer = self.get_signer(last.height)?;
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), |reader| {
+            let mut receipts = Vec::new();
+            for group in positions.chunk_by(|left, right| left.height == right.height) {
+                let runs = group.chunk_by(|left, right| left.index + 1 == right.index);
+                let ranges = runs.map(|run| run[0].index..run[0].index + run.len() as u32);
+                let block = reader.read_block(group[0])?;
+                receipts.extend(block.create_receipts(&Vec::from_iter(ranges), &signer)?);
+            }
+            Ok(receipts)
         })
         .await
     }

@@ -1,7 +1,7 @@
 """The events that a client's receipts contain."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from uuid import UUID
@@ -9,7 +9,7 @@ from uuid import UUID
 from ._currencies import CURRENCIES
 from ._encoding import Reader
 from .errors import InvalidReceiptError
-from .models import Status
+from .models import Iso20022Payment, Status
 
 MAX_MINOR_UNITS = 10**18
 ACCOUNT_NUMBER_LIMIT = 10**14
@@ -25,6 +25,7 @@ REASONS = (
     "account_not_empty",
     "supply_cap_exceeded",
 )
+MESSAGE_TYPES = ("pacs.008", "pacs.009")
 
 Fields = dict[str, object]
 
@@ -40,6 +41,8 @@ class Event:
     """The request's fields, with the names and types of its model."""
     status: Status
     reason: str | None
+    payment: Iso20022Payment | None = None
+    """The ids of an ISO 20022 payment, from protocol version 2."""
 
 
 class EventDecoder:
@@ -49,10 +52,13 @@ class EventDecoder:
         """Name the regions of accounts with `region_names`."""
         self._reader = reader
         self._region_names = region_names
+        self._payment: Iso20022Payment | None = None
 
     def read_event(self) -> Event:
         """Read a `Request` or a `Decision`. No reply has a receipt for any other event."""
-        return self._reader.read_variant((self._read_request_event, self._read_decision))()
+        self._payment = None
+        event = self._reader.read_variant((self._read_request_event, self._read_decision))()
+        return replace(event, payment=self._payment) if self._payment else event
 
     def _read_request_event(self) -> Event:
         readers: Sequence[Callable[[], tuple[str, Fields]]] = (
@@ -81,9 +87,32 @@ class EventDecoder:
             "debit_account": self._read_account(),
             "credit_account": self._read_account(),
             **self._read_money(),
-            "reference": self._reader.read_optional(self._reader.read_text),
+            "reference": self._read_reference(),
             "deadline": self._reader.read_optional(lambda: read_time(self._reader)),
         }
+
+    def _read_reference(self) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`."""
+        reader = self._reader
+        kind = reader.read_variant((None, "text", "payment", "literal"))
+        if kind in ("payment", "literal"):
+            reader.raise_version(2)
+        if kind != "payment":
+            return reader.read_text() if kind else None
+        message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
+        self._payment = Iso20022Payment(
+            message_type=message_type,
+            end_to_end_id=end_to_end_id,
+            instruction_id=reader.read_optional(reader.read_text),
+            transaction_id=reader.read_optional(reader.read_text),
+            uetr=reader.read_optional(self._read_id),
+            rejection_code=self._read_rejection_code(),
+        )
+        return end_to_end_id
+
+    def _read_rejection_code(self) -> str | None:
+        _digest = self._reader.read_bytes(8)
+        return self._reader.read_optional(self._reader.read_text)
 
     def _read_status_change(self) -> tuple[str, Fields]:
         fields: Fields = {"id": self._read_id(), "account": self._read_account()}

@@ -139,6 +139,17 @@ class BatchReply(Reply):
     receipts: list[str] = []
 
 
+class Iso20022Payment(Reply):
+    """The ids that an ISO 20022 message gave a transfer."""
+
+    message_type: str
+    end_to_end_id: str | None = None
+    instruction_id: str | None = None
+    transaction_id: str | None = None
+    uetr: UUID | None = None
+    rejection_code: str | None = None
+
+
 class Transfer(Reply):
     """A recorded transfer with its current status."""
 
@@ -148,6 +159,7 @@ class Transfer(Reply):
     amount: Amount
     currency: str
     reference: str | None = None
+    iso20022: Iso20022Payment | None = None
     deadline: AwareDatetime | None = None
     status: Status
     reason: str | None = None
