@@ -72,7 +72,7 @@ groups:
 
       - alert: ZledgerLinkAutonomous
         expr: >-
-          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) zledger_link_blocked{cause="channel_stopped"} == 1
+          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)
         for: 0s
         labels: { severity: page }
         annotations:

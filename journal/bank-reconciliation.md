@@ -47,3 +47,20 @@ The snapshot's summary, which has all spans, was 38,930 bytes.
 `measure_replay` could not resolve the counters' cost on that machine. In three alternating runs, a
 release took 228 to 294 ns without them and 202 to 270 ns with them, and a hold 438 to 679 ns and
 580 to 741 ns. A credit, whose code is the same in both, varied from 356 to 559 ns.
+
+## What "All equations hold" means
+
+After a rewritten history, 0.1.0 printed that sentence and exited with 0: checkpoints keep a stopped
+region's last honest head, or leave the region out, so they still balance. It did the same when the
+only region with a bank's rows gave no report.
+
+Reading the alarms is not enough, because the command can run before the regions have had contact. So
+it first waits for a checkpoint with a head of each region that is as high and as late as its report,
+and reads the alarms of all replicas afterwards. That raised its time on an idle 3 x 3 cluster from
+58-75 ms to 2.92-2.97 s, in three alternating runs. A fixed wait of 4 s left too little margin, so
+the wait now ends only when the missing heads stop advancing, or at `--timeout`.
+
+Failing for a region that is cut off was rejected: banks are told to run the command during an outage,
+and its rows are exact then. The verdict says "Provisional" instead. A rollback is still found without
+contact, for as long as the region is below a head in another region's checkpoint. An edit of the same
+height is not.

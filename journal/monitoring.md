@@ -26,6 +26,40 @@ replicas. Nothing may add work to the path of a transfer.
   It now polls for up to 4 s, and the console averages over 10 polls. On a link that slow, `status`
   can still show a rate of 0.
 
+## Reports that passed without checking
+
+In 0.1.0 the notices were a second, hand-written copy of the alert rules, and lacked five of the 17:
+backlog value, backlog age, disk headroom, disk filling and damage. A drain gave no notice either.
+
+| Option for one definition | Verdict |
+|---|---|
+| Replicas evaluate the conditions, and export one gauge for each | Quorum and a dead replica are not facts of one replica. Operators could not tune a rule, and 0.1.0 replicas would report nothing |
+| The console evaluates PromQL over scraped metrics | It needs a PromQL engine, and `status` has one sample |
+| One record with the check and the expression; generated rules; shared examples | Chosen. Name, urgency and threshold exist once. The logic exists twice, so each example's statuses go through the check, and through the real metrics encoder into `promtool`. Both must give the same names |
+
+Two differences remain. `status` has no 10 minutes of samples for `ZledgerDiskFilling`. And an alert has
+a delay, and the link's alert a tail of 15 minutes, where a notice shows the present.
+
+| Question | Choice |
+|---|---|
+| `mode` of a link that passes nothing | `autonomous`, whose documented meaning is that holds wait, with `blocked_by`. A new mode would make 0.1.0 clients fail to decode the status. The recorded mode cannot change, because a region without a quorum commits nothing |
+| Quorum behind a load balancer | A replica is identified by its reply, not by its position in the cluster file. A member that was not polled is neither ready nor down, and a ready replica with a young seal proves a quorum |
+| The age of damage | In memory, from the start of the replica at the earliest. A stored time would change the identity file, which a downgrade to 0.1.0 must read. The price is a ticket for an hour after each restart on a disk that was ever damaged |
+| Exit code of `status` | Unchanged, because 0.1.0 documents it. `--check` is the strict form |
+| A lookup without the sending bank | One read for each bank of the directory, 8 at once in each region. An index by id alone would add a write to every transfer. A lookup over 3 x 14 banks took 59 ms |
+
+What was wrong at first:
+
+- The console called every link of an unreachable region blocked. That is false if only the observer is
+  cut off, so the peer must now confirm the silence.
+- We assumed that a ready replica commits. With every `fsync` blocked for 14 s, all replicas were ready,
+  all links `connected`, and the only notice was a lag, while writes timed out: heartbeats need no disk.
+  Readiness now needs a seal that was applied in the last 10 s.
+
+Withholding amounts from banks is incomplete. Every proof contains its checkpoint's signed heads, with
+each region's totals and each channel's sums. Hiding those needs heads that commit to a salted hash of
+them, a new format for every verifier.
+
 ## Cost
 
 `checks/monitoring/run` takes 54 s on 2 cores of a busy machine, beside `checks/go/run`. The cost of the

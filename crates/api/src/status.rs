@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 
 use crate::{Amount, Currency, RegionName};
 
+/// A leader seals at least once a second.
+const MAX_RECENT_HEAD_AGE_MS: u64 = 10_000;
+
 /// A replica's own state. It is served without a quorum, so it may be stale.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -62,7 +65,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// Sets `blocked_by` of each link, from the alarms and the leader. The holds of a blocked link
+    /// Sets `blocked_by` of each link, from the other fields. The holds of a blocked link
     /// wait in the outbox, so its mode is `autonomous`, whichever mode the region last recorded.
     pub fn mark_blocked_links(&mut self) {
         let is_stopped = |region: &RegionName| {
@@ -73,6 +76,8 @@ impl Status {
                 link.blocked_by = Some(LinkBlocker::ChannelStopped);
             } else if self.leader.is_none() {
                 link.blocked_by = Some(LinkBlocker::NoLeader);
+            } else if !self.ready && self.head_age_ms > Some(MAX_RECENT_HEAD_AGE_MS) {
+                link.blocked_by = Some(LinkBlocker::NoRecentBlock);
             }
             if link.blocked_by.is_some() {
                 link.mode = LinkMode::Autonomous;
@@ -200,6 +205,8 @@ pub enum LinkBlocker {
     ChannelStopped,
     /// The replica knows no leader: its region has no quorum, or the replica is cut off from it.
     NoLeader,
+    /// The replica has no recent block: its region cannot commit, or the replica is far behind.
+    NoRecentBlock,
 }
 
 /// The mode of a link. It gates the sending of new holds, and never affects a balance.

@@ -22,8 +22,8 @@ use self::text::format_report;
 use self::witnesses::{fetch_checkpoints, find_rollbacks, wait_for_witnesses};
 use super::{Options, Session, output::print_document, run_to_completion};
 
-/// With working links, a checkpoint has a region's head after about a second and two round trips.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(4);
+/// With working links, checkpoints get a newer head of each region about once a second.
+const WITNESS_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -65,7 +65,7 @@ struct Document<'a> {
 pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
     run_to_completion(async {
         let session = options.open_session("auditor")?;
-        let timeout = if require_final { session.config.timeout } else { WITNESS_TIMEOUT };
+        let timeout = if require_final { session.config.timeout } else { WITNESS_IDLE_TIMEOUT };
         let (report, verdict) = check_ledger(&session, region, bank, timeout).await?;
         let failures = verdict.list_failures().join("\n  ");
         let report = report.with_context(|| {
@@ -86,7 +86,7 @@ async fn check_ledger(
     Session { client, config, .. }: &Session,
     only_region: Option<String>,
     bank: Option<u16>,
-    witness_timeout: Duration,
+    witness_idle_timeout: Duration,
 ) -> Result<(Option<Reconciliation>, Verdict)> {
     let all_regions: Vec<_> = config.regions.keys().cloned().collect();
     let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
@@ -106,7 +106,8 @@ async fn check_ledger(
     let report = merge_reports(reports);
     if let Some(report) = &report {
         verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
-        verdict.unwitnessed_regions = wait_for_witnesses(client, report, witness_timeout).await;
+        verdict.unwitnessed_regions =
+            wait_for_witnesses(client, report, witness_idle_timeout).await;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
     verdict.add_alarms(&overview, report.as_ref());

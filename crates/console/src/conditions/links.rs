@@ -1,6 +1,6 @@
 //! Conditions of links, backlogs and checkpoints.
 
-use zledger_client::api::{LinkBlocker, LinkMode};
+use zledger_client::api::LinkMode;
 
 use super::{Check, Condition, Urgency, convert_ms};
 use crate::{LinkSummary, Overview, PathState};
@@ -14,7 +14,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 0.0,
         expression: "max by (region, peer) \
             (max_over_time(link:zledger_link_mode:max{mode!=\"connected\"}[15m])) == 1 \
-            unless on (region, peer) zledger_link_blocked{cause=\"channel_stopped\"} == 1",
+            unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)",
         delay: "0s",
         summary: "The link from {{ $labels.region }} to {{ $labels.peer }} failed\
             {{ range printf \"zledger_link_receiving{region=%q,peer=%q} == 0\" \
@@ -134,7 +134,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
 fn check_mode(overview: &Overview, summary: &LinkSummary) -> Option<String> {
     let LinkSummary { source, destination, link, .. } = summary;
     match link.mode {
-        _ if link.blocked_by == Some(LinkBlocker::ChannelStopped) => None,
+        _ if link.blocked_by.is_some() => None,
         LinkMode::Connected => None,
         LinkMode::Autonomous => Some(describe_outage(overview, source, destination)),
         LinkMode::Reconciling => Some(format!(

@@ -51,6 +51,8 @@ pub fn list_examples() -> Vec<Example> {
     );
     let no_quorum = [("/sg/*/ready", json!(false)), ("/sg/2", Value::Null)];
     add(&[lost, down], "sg has no quorum", &no_quorum);
+    let hung_disks = [("/sg/*/ready", json!(false)), ("/sg/*/head_age_ms", json!(11_000))];
+    add(&[lost, down], "0 of 3 replicas are ready", &hung_disks);
     add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
     add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
 

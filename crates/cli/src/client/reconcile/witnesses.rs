@@ -1,6 +1,6 @@
 //! Compares the state that each region reported with the heads that checkpoints have of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -29,20 +29,30 @@ pub(super) fn find_rollbacks(report: &Reconciliation, earlier: &[Checkpoint]) ->
 }
 
 /// Waits until checkpoints have a head of each source from its report or later, which other regions
-/// record only if it extends the earlier ones. Returns the sources without one after `timeout`.
+/// record only if it extends the earlier ones. Returns the sources without one after the client's
+/// timeout, or once their heads have not advanced for `idle_timeout`.
 pub(super) async fn wait_for_witnesses(
     client: &Client,
     report: &Reconciliation,
-    timeout: Duration,
+    idle_timeout: Duration,
 ) -> Vec<String> {
-    let deadline = Instant::now() + timeout;
+    let deadline = Instant::now() + client.get_timeout();
+    let (mut heights, mut advance_time) = (BTreeMap::new(), Instant::now());
     let regions: Vec<_> = report.sources.keys().map(ToString::to_string).collect();
     let mut pending = report.sources.clone();
     loop {
         for checkpoint in fetch_checkpoints(client, &regions).await {
             pending.retain(|region, source| !is_witnessed(&checkpoint, region, source));
+            for (region, head) in
+                checkpoint.heads.into_iter().filter(|it| pending.contains_key(&it.0))
+            {
+                if heights.get(&region).is_none_or(|&height| height < head.height) {
+                    heights.insert(region, head.height);
+                    advance_time = Instant::now();
+                }
+            }
         }
-        if pending.is_empty() || Instant::now() >= deadline {
+        if pending.is_empty() || Instant::now() >= deadline.min(advance_time + idle_timeout) {
             return pending.keys().map(ToString::to_string).collect();
         }
         tokio::time::sleep(POLL_INTERVAL).await;
