@@ -44,7 +44,29 @@ pub fn list_values(history: &History) -> Vec<Value> {
     ]);
     vectors.extend(list_admin_events());
     vectors.extend(list_malformed_values(history));
+    vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors
+}
+
+/// The references of protocol version 2.
+fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
+    let payment = PaymentDetails {
+        payment_type: PaymentType::Institution,
+        end_to_end_id: "Rechnung \u{2116} 7".to_owned(),
+        instruction_id: Some("I-1".to_owned()),
+        transaction_id: None,
+        uetr: Some([0x4b; 16]),
+        digest: [0xd1; 8],
+        rejection_code: Some("DT04".to_owned()),
+    };
+    let describe_reference = |(name, reference): (_, Reference)| {
+        let transfer = Transfer { reference: Some(reference.into()), ..transfer.clone() };
+        let request = Cow::Owned(Request::Transfer(transfer));
+        describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
+    };
+    let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
+    let references = [("payment", Reference::Payment(payment.into())), ("literal", literal)];
+    references.map(describe_reference).into()
 }
 
 fn list_admin_events() -> Vec<Value> {
