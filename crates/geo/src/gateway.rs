@@ -11,7 +11,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Cut, Genesis, Lane, LinkSettings, Now, RegionId, RegionView, Signer};
 
 use crate::global::GlobalMember;
-use crate::heads::HeadReceiver;
+use crate::heads::{HeadAcceptance, HeadReceiver};
 use crate::members::MemberExchange;
 use crate::message::{Content, Epoch, Message};
 use crate::output::Outputs;
@@ -50,6 +50,7 @@ pub struct Gateway<S: GatewayStore> {
     cut: Cut,
     peers: BTreeMap<RegionId, Peer>,
     heads: HeadReceiver,
+    acceptance: HeadAcceptance,
     members: MemberExchange,
     rollback: RollbackDetector,
     router: Router,
@@ -86,6 +87,7 @@ impl<S: GatewayStore> Gateway<S> {
                 view.clone(),
             )?,
             members: MemberExchange::new(genesis.clone(), region),
+            acceptance: HeadAcceptance::default(),
             rollback: RollbackDetector::default(),
             router: Router::new(genesis.clone(), signer),
             genesis,
@@ -116,6 +118,7 @@ impl<S: GatewayStore> Gateway<S> {
     pub fn handle_head(&mut self, cut: Cut) {
         if let Some(own_head) = &cut.0[self.region.index()] {
             self.heads.handle_own_head(own_head);
+            self.acceptance.handle_own_head(own_head.head.height());
         }
         self.cut = cut;
     }
@@ -177,6 +180,7 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
                 if !self.members.is_synchronized(from, &self.heads) => {}
             Ok(Message::Status(status)) => {
+                self.acceptance.handle_cursor(from, &status.report.heads);
                 if let Some(advertisement) = peer.handle_status(now, status) {
                     self.router.handle_advertisement(now, from, advertisement);
                 }
@@ -266,6 +270,19 @@ impl<S: GatewayStore> Gateway<S> {
     /// The region was then rolled back, unless this leader is deposed.
     pub fn has_lost_history(&self) -> bool {
         self.rollback.has_lost_history()
+    }
+
+    /// Returns whether an alarm names this region. It may not be recorded yet.
+    pub fn is_stopped(&self) -> bool {
+        self.heads.alarms.is_stopped(self.region)
+    }
+
+    /// Returns whether each region that is not stopped has proven that a head of this gateway
+    /// extends all heads that it knew of this region.
+    pub fn is_head_accepted_by_peers(&self) -> bool {
+        let mut peers = self.peers.keys();
+        peers
+            .all(|&peer| self.acceptance.is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
     }
 
     /// Returns the recent median round trip to `region`, or `None` if the link is silent.

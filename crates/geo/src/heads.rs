@@ -15,11 +15,13 @@
 //! Every alarm rests on certified heads that cannot be on one chain. A deposed leader's heads are
 //! on the chain, and a damaged proof shows nothing, so neither can cause one.
 
+mod acceptance;
 mod alarms;
 mod certificates;
 mod chain;
 mod receiver;
 mod sender;
 
+pub(crate) use acceptance::HeadAcceptance;
 pub(crate) use receiver::HeadReceiver;
 pub(crate) use sender::{HeadSender, LinkLoad};

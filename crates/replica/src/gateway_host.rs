@@ -20,8 +20,8 @@ use zledger_types::{
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
-use crate::node::Leadership;
 use crate::node::clock::{ClockMessage, RegionSampler};
+use crate::node::{HeadVerdict, Leadership};
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, MirrorInput, NodeInput, PeerMessage, Ports, WanCommand};
@@ -311,6 +311,14 @@ impl Actor for GatewayHost {
             }
         }
         let outputs = gateway.poll_output(self.context.read_time(now))?;
+        let verdict = if gateway.has_lost_history() || gateway.is_stopped() {
+            HeadVerdict::Contradicted
+        } else if gateway.is_head_accepted_by_peers() {
+            HeadVerdict::Verified
+        } else {
+            HeadVerdict::Pending
+        };
+        *self.context.head_verdict.lock() = Some((leadership, verdict));
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
         for output in outputs {

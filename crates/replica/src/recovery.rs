@@ -17,7 +17,7 @@ use zledger_types::{Quarantine, QuarantineKind};
 
 use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
 use crate::node::StoredMarker;
-use crate::settings::{TICK_US, UNPROVEN_WAIT_US};
+use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
 
@@ -176,7 +176,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
             incarnation: config.incarnation,
             marker: decode_marker(config).map(|marker| marker.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
-            voter_wait_ticks: (UNPROVEN_WAIT_US / TICK_US) as u32,
+            voter_wait_ticks: (config.settings.unproven_wait_ms * 1000 / TICK_US) as u32,
             disk: origin,
         }),
     }

@@ -160,12 +160,10 @@ impl RepairHost {
             voters,
         } = reply;
         let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
-        // A peer that has committed another entry there, or is proven and lacks it, may be of a
-        // region that has lost history. Its log must neither fill nor shorten this one.
+        // A region that has lost history continues in later terms, and lacks entries that are
+        // committed here. Its logs must neither fill nor shorten this one.
         let is_next_committed = gap.indexes.end <= own_commit_index;
-        if is_next_committed && !has_next_entry && gap.indexes.end <= commit_index {
-            return Ok(());
-        }
+        entries.retain(|entry| entry.term <= gap.next_term);
         entries.retain(|entry| has_next_entry || entry.index <= commit_index.min(own_commit_index));
         let expected_indexes = gap.indexes.clone().take(entries.len());
         if !entries.is_empty() && entries.iter().map(|entry| entry.index).eq(expected_indexes) {

@@ -5,10 +5,6 @@ use zledger_types::LinkSettings;
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
-/// How long a region without a proven quorum waits for its other voters, and then for the other
-/// regions.
-pub(crate) const UNPROVEN_WAIT_US: u64 = 10_000_000;
-
 /// Timeouts, limits and budgets.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -24,6 +20,9 @@ pub struct Settings {
     pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
+    /// How long a region without a proven quorum waits for its other voters, and then for the
+    /// other regions.
+    pub unproven_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
     pub snapshot_interval: u64,
@@ -51,6 +50,7 @@ impl Default for Settings {
             link: LinkSettings::default(),
             mirror_holder_count: 3,
             tolerated_rollbacks: 1,
+            unproven_wait_ms: 10_000,
             snapshot_interval: 2_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 8 << 20,

@@ -9,7 +9,7 @@ use zledger_types::RegionId;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
 use crate::machine::Address;
-use crate::scenario::{MILLISECOND_US, SECOND_US};
+use crate::scenario::MILLISECOND_US;
 use crate::upgrade::UpgradePlan;
 use crate::world::{Event, World};
 
@@ -51,7 +51,8 @@ impl World {
         self.coverage.count(Counter::DoubleRollback);
         let replicas = Vec::from_iter(self.list_replicas(region));
         self.cut_paths(&replicas, &replicas, self.now_us);
-        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, SECOND_US]);
+        let half_wait_us = self.scenario.settings.unproven_wait_ms * MILLISECOND_US / 2;
+        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, half_wait_us]);
         for address in replicas {
             self.cut_power(address);
             let delay_us = self.random.draw_uniform(0..=max_delay_us);

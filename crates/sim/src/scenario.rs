@@ -189,6 +189,8 @@ fn generate_settings(random: &mut Random) -> Settings {
             filter_cache_bytes: random.choose_item(&[0, 8 << 10, 1 << 20]),
             step_entries: random.draw_logarithmic(16..=1024) as usize,
         },
+        // The default can take most of the safety phase after each power loss.
+        unproven_wait_ms: random.choose_item(&[2000, 2000, 10_000]),
         overlap_rounds: random.draw_bool(0.5),
         ..Settings::default()
     }

@@ -16,6 +16,7 @@ mod compatibility;
 mod credentials;
 mod deployment_guide;
 mod dev_command;
+mod double_rollback;
 mod drain_faults;
 mod failover;
 mod holds;

@@ -48,6 +48,7 @@ impl Node {
     }
 
     fn dispatch_entries(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
+        self.track_resumption(&entries);
         if let Some(last) = entries.last() {
             self.dispatched_height = last.index;
             let byte_count =

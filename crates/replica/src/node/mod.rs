@@ -15,7 +15,6 @@ mod pacer;
 mod pending;
 mod proposal;
 mod reads;
-#[expect(dead_code, reason = "the gateway does not report its verdict yet")]
 mod resumption;
 mod seal_timer;
 

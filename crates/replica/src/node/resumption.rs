@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::{Entry, Resumption};
 
 use super::Node;
-use crate::settings::UNPROVEN_WAIT_US;
 
 /// A follower waits this many times longer than the leader, which ends the period for all. It
 /// matters only under a leader of release 0.1.0, which never does.
@@ -23,7 +22,7 @@ pub(crate) enum HeadVerdict {
     Pending,
     /// Each has proven that a head of this leadership extends all that it knew.
     Verified,
-    /// One knows a head that this region has lost. An alarm follows.
+    /// One knows a head that this region has lost, or has an alarm about it.
     Contradicted,
 }
 
@@ -56,33 +55,30 @@ impl Node {
             Some((reported, verdict)) if Some(reported) == leadership => verdict,
             _ => HeadVerdict::Pending,
         };
+        // Once the alarm is executed, the service refuses the writes that it forbids.
+        let is_alarm_pending = verdict == HeadVerdict::Contradicted
+            && self.context.history.get_view().peers[self.context.region().index()].alarm.is_none();
         if let Some(resumption) = &mut self.resumption
             && resumption.height <= self.context.history.get_height()
         {
             let waited_us = now_us - *resumption.executed_at_us.get_or_insert(now_us);
+            let timeout_us = self.context.settings.unproven_wait_ms * 1000;
             // An earlier leader's confirmation may be among the entries up to `start_height`.
             let is_leader = leadership.is_some_and(|it| it.start_height <= self.dispatched_height);
-            if is_leader && (verdict != HeadVerdict::Pending || waited_us >= UNPROVEN_WAIT_US) {
-                if verdict != HeadVerdict::Contradicted || self.has_history_alarm() {
-                    tracing::info!(?verdict, waited_us, "the wait for the other regions has ended");
-                    self.consensus.confirm_resumption();
-                    self.resumption = None;
-                }
-            } else if leadership.is_none() && waited_us >= FOLLOWER_WAIT_FACTOR * UNPROVEN_WAIT_US {
+            let is_due = verdict != HeadVerdict::Pending || waited_us >= timeout_us;
+            if is_leader && is_due && !is_alarm_pending {
+                tracing::info!(?verdict, waited_us, "the wait for the other regions has ended");
+                self.consensus.confirm_resumption();
+                self.resumption = None;
+            } else if leadership.is_none() && waited_us >= FOLLOWER_WAIT_FACTOR * timeout_us {
                 self.resumption = None;
             }
         }
-        // Once the alarm is executed, the service refuses writes by itself.
-        let is_waiting = self.resumption.is_some()
-            || (verdict == HeadVerdict::Contradicted && !self.has_history_alarm());
+        let is_waiting = self.resumption.is_some() || is_alarm_pending;
         self.context.is_waiting_for_regions.store(is_waiting, Ordering::Relaxed);
         if let Some((_, batcher)) = &mut self.leader_state {
             batcher.set_submissions_paused(is_waiting);
         }
         is_waiting
-    }
-
-    fn has_history_alarm(&self) -> bool {
-        self.context.get_history_alarm_kind().is_some()
     }
 }

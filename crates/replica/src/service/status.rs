@@ -118,6 +118,9 @@ impl<P: Ports> Service<P> {
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
+            _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
+                Some("the other regions to confirm that its region has lost no history".to_owned())
+            }
             _ => (!self.context.is_execution_confirmed())
                 .then(|| "a certified head that confirms its stored state".to_owned()),
         }

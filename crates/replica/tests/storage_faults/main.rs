@@ -8,5 +8,6 @@ mod quarantine;
 mod region;
 mod rejoin;
 mod repair;
+mod resumption;
 mod revocation;
 mod snapshots;
