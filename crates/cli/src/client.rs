@@ -3,7 +3,6 @@
 pub mod account;
 pub mod admin;
 pub mod backup;
-mod checkpoint_file;
 pub mod console;
 pub mod events;
 mod import;

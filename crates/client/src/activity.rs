@@ -5,6 +5,7 @@ use std::fmt::Display;
 use jiff::Timestamp;
 use zledger_api::{AccountId, Direction, FeedPage, StatementPage};
 
+use crate::replies::{accept_reply, check_feed_page, check_statement_page};
 use crate::{Client, Error, operations::format_account_path};
 
 /// Selects a page of a feed. The default is the start of the caller's own feed.
@@ -61,7 +62,8 @@ impl StatementQuery {
 impl Client {
     /// Reads the next events of a bank's accounts in `region`.
     pub async fn get_events(&self, region: &str, query: &FeedQuery) -> Result<FeedPage, Error> {
-        self.send_large_read(region, query.format_path()).await
+        let page = self.send_large_read(region, query.format_path()).await?;
+        accept_reply(page, |page| check_feed_page(page, self.get_answering_region(region), query))
     }
 
     /// Reads one page of a statement from the account's region.
@@ -70,7 +72,8 @@ impl Client {
         id: &AccountId,
         query: &StatementQuery,
     ) -> Result<StatementPage, Error> {
-        self.send_large_read(id.get_region(), query.format_path(id)?).await
+        let page = self.send_large_read(id.get_region(), query.format_path(id)?).await?;
+        accept_reply(page, |page| check_statement_page(page, id, query))
     }
 }
 

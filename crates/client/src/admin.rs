@@ -5,7 +5,10 @@ use http::{Method, uri::PathAndQuery};
 use serde::de::DeserializeOwned;
 use zledger_api::{AdminRequest, CertifiedHead, Credential, ListReply, Outcome, Settings, Uuid};
 
-use crate::{Client, Error, region::Lane, retry::Call};
+use crate::{
+    Client, Error, operations::build_json_write, receipts::Sent, region::Lane,
+    replies::accept_reply, retry::Call,
+};
 
 /// The operator's commands. Each region records its own.
 impl Client {
@@ -15,15 +18,14 @@ impl Client {
         region: &str,
         request: &AdminRequest,
     ) -> Result<Outcome<Uuid>, Error> {
-        let body = serde_json::to_vec(request).expect("request documents are serializable").into();
-        let path = PathAndQuery::from_static("/v1/admin/commands");
-        let call = Call { method: Method::POST, path, body, lane: Lane::Single, is_write: true };
-        self.send_call(region, call).await
+        let call = build_json_write("/v1/admin/commands", request, Lane::Single);
+        self.send_write(region, call, (&request.id, Sent::AdminCommand(request.id))).await
     }
 
     /// Reads the present settings of `region`.
     pub async fn get_settings(&self, region: &str) -> Result<Settings, Error> {
-        self.read_admin_route(region, "/v1/admin/settings").await
+        let settings = self.read_admin_route(region, "/v1/admin/settings").await?;
+        accept_reply(settings, |it: &Settings| self.check_region(&it.region, region))
     }
 
     /// Lists the credentials that `region` has issued or revoked.

@@ -14,9 +14,12 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsConnector;
+use zledger_config::load_trust_root;
 
 use crate::{
     ClientConfig, Error,
+    checkpoint_file::CheckpointFile,
+    receipts::Verifier,
     region::{Lane, Region},
     retry::Call,
 };
@@ -25,9 +28,31 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     routes: Arc<Routes>,
-    min_checkpoint: Arc<AtomicU64>,
+    state: Arc<LedgerState>,
     timeout: Duration,
     retries_enabled: bool,
+}
+
+/// What the client knows about the ledger.
+#[derive(Default)]
+struct LedgerState {
+    min_checkpoint: AtomicU64,
+    checkpoint_file: Option<CheckpointFile>,
+    verifier: Option<Verifier>,
+}
+
+impl LedgerState {
+    fn load(config: &ClientConfig) -> Result<Self, Error> {
+        if !config.verifies_receipts && config.state_directory.is_none() {
+            return Ok(Self::default());
+        }
+        let genesis = load_trust_root(&config.trust_root)
+            .map_err(|error| Error::InvalidArgument(format!("cannot load trust_root: {error}")))?;
+        let checkpoint_file = (config.state_directory.as_deref())
+            .map(|it| CheckpointFile::locate(it, genesis.id(), &config.credential_name));
+        let verifier = config.verifies_receipts.then(|| Verifier::new(genesis));
+        Ok(Self { min_checkpoint: AtomicU64::new(0), checkpoint_file, verifier })
+    }
 }
 
 struct Routes {
@@ -38,7 +63,7 @@ struct Routes {
 }
 
 impl Client {
-    /// Loads the credential. Connections open on demand, in the caller's tokio runtime.
+    /// Loads the credential and the trust root. Connections open on demand, in the caller's tokio runtime.
     pub fn new(config: &ClientConfig) -> Result<Self, Error> {
         let tls = config.build_tls_connector()?;
         let mut regions = BTreeMap::new();
@@ -50,7 +75,7 @@ impl Client {
         }
         Ok(Self {
             routes: Arc::new(Routes { tls, regions, pinned: None }),
-            min_checkpoint: Arc::default(),
+            state: Arc::new(LedgerState::load(config)?),
             timeout: config.timeout,
             retries_enabled: true,
         })
@@ -92,13 +117,13 @@ impl Client {
 
     /// Returns the highest checkpoint number that a remote read has returned, or 0.
     pub fn get_min_checkpoint(&self) -> u64 {
-        self.min_checkpoint.load(Relaxed)
+        self.state.min_checkpoint.load(Relaxed)
     }
 
     /// Makes later remote reads return state from `checkpoint` or newer. Use it to restore the
-    /// result of [`Client::get_min_checkpoint`] after a restart.
+    /// result of [`Client::get_min_checkpoint`] on another machine.
     pub fn raise_min_checkpoint(&self, checkpoint: u64) {
-        self.min_checkpoint.fetch_max(checkpoint, Relaxed);
+        self.state.min_checkpoint.fetch_max(checkpoint, Relaxed);
     }
 
     /// Sends any request to `region` and returns the body of its 200 reply. Every method but `GET`
@@ -113,6 +138,39 @@ impl Client {
         let (path, is_write) = (parse_path(path.to_owned())?, method != Method::GET);
         let call = Call { method, path, body: body.into(), lane: Lane::Single, is_write };
         self.execute_call(region, &call).await
+    }
+
+    /// Returns `min_checkpoint`, raised to what other processes have stored.
+    pub(crate) fn load_min_checkpoint(&self) -> Result<u64, Error> {
+        if let Some(file) = &self.state.checkpoint_file {
+            self.raise_min_checkpoint(file.read_number()?);
+        }
+        Ok(self.get_min_checkpoint())
+    }
+
+    /// Raises `min_checkpoint`, durably.
+    pub(crate) async fn store_min_checkpoint(&self, checkpoint: u64) -> Result<(), Error> {
+        self.raise_min_checkpoint(checkpoint);
+        let state = self.state.clone();
+        if state.checkpoint_file.as_ref().map_or(Ok(u64::MAX), CheckpointFile::read_number)?
+            >= checkpoint
+        {
+            return Ok(());
+        }
+        let store =
+            move || state.checkpoint_file.iter().try_for_each(|it| it.raise_number(checkpoint));
+        let result = tokio::task::spawn_blocking(store).await;
+        result
+            .map_err(|error| Error::Unavailable(format!("cannot keep min_checkpoint: {error}")))?
+    }
+
+    pub(crate) fn get_verifier(&self) -> Option<&Verifier> {
+        self.state.verifier.as_ref()
+    }
+
+    /// Returns the region that answers a call to `region`, which a pinned client does not know.
+    pub(crate) fn get_answering_region<'a>(&self, region: &'a str) -> Option<&'a str> {
+        self.routes.pinned.is_none().then_some(region)
     }
 
     pub(crate) async fn execute_call(&self, region: &str, call: &Call) -> Result<Bytes, Error> {

@@ -1,6 +1,6 @@
 //! The client's configuration.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, env, path::PathBuf, sync::Arc, time::Duration};
 
 use tokio_rustls::TlsConnector;
 use zledger_config::{ClusterFile, Credential, load_client_tls};
@@ -16,6 +16,15 @@ pub struct ClientConfig {
     pub certificate: PathBuf,
     /// The PEM file of the credential's private key.
     pub key: PathBuf,
+    /// The ledger's trust root. Defaults to `trust-root.json` next to `ca_certificate`.
+    pub trust_root: PathBuf,
+    /// Whether the client verifies each receipt. Turn it off only if the caller does that itself.
+    pub verifies_receipts: bool,
+    /// Where `min_checkpoint` is kept for later processes; `None` keeps it only in memory. Defaults
+    /// to `$ZLEDGER_STATE_DIRECTORY`, or else to `client-state` next to `ca_certificate`.
+    pub state_directory: Option<PathBuf>,
+    /// Names that state. Defaults to the name of `certificate` without its suffix.
+    pub credential_name: String,
     /// For each region name, its replicas' URLs in index order, such as `https://10.0.0.1:7100`.
     pub regions: BTreeMap<String, Vec<String>>,
     /// How long one call may take, retries included. Defaults to 10 s.
@@ -26,16 +35,24 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
-    /// Builds a configuration with the default timeouts.
+    /// Builds a configuration with the defaults.
     pub fn new(
         ca_certificate: impl Into<PathBuf>,
         certificate: impl Into<PathBuf>,
         key: impl Into<PathBuf>,
         regions: BTreeMap<String, Vec<String>>,
     ) -> Self {
+        let (ca_certificate, certificate) = (ca_certificate.into(), certificate.into());
+        let state_directory = env::var_os("ZLEDGER_STATE_DIRECTORY").filter(|it| !it.is_empty());
+        let state_directory = state_directory
+            .map_or_else(|| ca_certificate.with_file_name("client-state"), PathBuf::from);
         Self {
-            ca_certificate: ca_certificate.into(),
-            certificate: certificate.into(),
+            trust_root: ca_certificate.with_file_name("trust-root.json"),
+            verifies_receipts: true,
+            state_directory: Some(state_directory),
+            credential_name: certificate.file_stem().unwrap_or_default().display().to_string(),
+            ca_certificate,
+            certificate,
             key: key.into(),
             regions,
             timeout: Duration::from_secs(10),
@@ -51,7 +68,11 @@ impl ClientConfig {
         let regions = cluster.regions.iter().map(|(name, region)| {
             (name.clone(), region.replicas.iter().map(|replica| replica.url.clone()).collect())
         });
-        Ok(Self::new(&cluster.ca_certificate, certificate, key, regions.collect()))
+        Ok(Self {
+            trust_root: cluster.trust_root.clone(),
+            credential_name: name.to_owned(),
+            ..Self::new(&cluster.ca_certificate, certificate, key, regions.collect())
+        })
     }
 
     pub(crate) fn build_tls_connector(&self) -> Result<TlsConnector, Error> {

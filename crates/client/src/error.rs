@@ -14,7 +14,7 @@ pub enum Error {
     /// The write may have taken effect, or may still. Resend it with the same id to find out.
     #[error("outcome unknown, resend with the same id: {0}")]
     OutcomeUnknown(String),
-    /// The reply to a read could not be decoded.
+    /// The reply to a read is malformed, or contradicts its request or its receipt.
     #[error("invalid reply: {0}")]
     InvalidReply(String),
     /// The configuration or an argument is invalid, and nothing was sent.

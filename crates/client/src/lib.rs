@@ -4,6 +4,8 @@
 //! It resends the same bytes, and so the same id, until the request is answered or its timeout
 //! expires. An [`Error`] says whether a write may still have taken effect.
 //!
+//! It compares each reply with its request, and verifies each receipt against the trust root.
+//!
 //! ```no_run
 //! # async fn run(config: zledger_client::ClientConfig) -> Result<(), zledger_client::Error> {
 //! use zledger_client::{Client, api};
@@ -28,6 +30,7 @@
 mod activity;
 mod admin;
 mod audit;
+mod checkpoint_file;
 mod client;
 mod config;
 mod connection;
@@ -36,7 +39,9 @@ mod iso20022;
 mod members;
 mod operations;
 mod pager;
+mod receipts;
 mod region;
+mod replies;
 mod retry;
 
 pub use activity::{FeedQuery, StatementQuery};

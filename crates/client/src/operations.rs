@@ -1,5 +1,7 @@
 //! One method for each route of the API.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
 use serde::{Serialize, de::DeserializeOwned};
@@ -9,7 +11,11 @@ use zledger_api::{
     SupplyRequest, Transfer, TransferRequest, Uuid,
 };
 
-use crate::{Client, Error, client::parse_path, region::Lane, retry::Call};
+use crate::replies::{
+    accept_reply, check_account_read, check_field, check_lookup, check_option, check_transfer_key,
+    report_unverified_write,
+};
+use crate::{Client, Error, client::parse_path, receipts::Sent, region::Lane, retry::Call};
 
 /// Writes. A batch goes to the region of its first item, and all its items must belong there.
 impl Client {
@@ -18,7 +24,8 @@ impl Client {
         &self,
         request: &OpenAccountRequest,
     ) -> Result<Outcome<AccountId>, Error> {
-        self.send_write(&request.id, "/v1/accounts", request, Lane::Single).await
+        let call = build_json_write("/v1/accounts", request, Lane::Single);
+        self.send_write(request.id.get_region(), call, (&request.id, Sent::Opening(request))).await
     }
 
     /// Opens up to 8,192 accounts.
@@ -27,7 +34,9 @@ impl Client {
         items: &[OpenAccountRequest],
         receipts: ReceiptMode,
     ) -> Result<BatchReply<AccountId>, Error> {
-        self.send_batch(&get_first(items)?.id, "accounts", items, receipts).await
+        let account = &get_first(items)?.id;
+        self.send_batch(account, "accounts", items, receipts, |it| (&it.id, Sent::Opening(it)))
+            .await
     }
 
     /// Freezes, unfreezes or closes an account, under a random id that all attempts share.
@@ -50,7 +59,10 @@ impl Client {
     ) -> Result<Outcome<AccountId>, Error> {
         let path = parse_path(format!("{}/{}", format_account_path(id)?, action.as_str()))?;
         let body = encode_json(&StatusChangeRequest { id: Some(change_id) });
-        let result = self.send_call(id.get_region(), build_write(path, body, Lane::Single)).await;
+        let call = build_write(path, body, Lane::Single);
+        let result = self
+            .send_write(id.get_region(), call, (id, Sent::StatusChange(change_id, id, action)))
+            .await;
         result.map_err(|error| match error {
             Error::OutcomeUnknown(cause) => {
                 Error::OutcomeUnknown(format!("status change {change_id}: {cause}"))
@@ -61,7 +73,9 @@ impl Client {
 
     /// Issues money into an account.
     pub async fn issue_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
-        self.send_write(&request.account, "/v1/issuances", request, Lane::Single).await
+        let call = build_json_write("/v1/issuances", request, Lane::Single);
+        self.send_write(request.account.get_region(), call, (&request.id, Sent::Issuance(request)))
+            .await
     }
 
     /// Sends up to 8,192 independent issuances.
@@ -70,23 +84,38 @@ impl Client {
         items: &[SupplyRequest],
         receipts: ReceiptMode,
     ) -> Result<BatchReply<Uuid>, Error> {
-        self.send_batch(&get_first(items)?.account, "issuances", items, receipts).await
+        let account = &get_first(items)?.account;
+        self.send_batch(account, "issuances", items, receipts, |it| (&it.id, Sent::Issuance(it)))
+            .await
     }
 
     /// Funds up to 8,192 accounts atomically under one id.
     pub async fn issue_bulk(&self, request: &BulkIssuanceRequest) -> Result<Outcome<Uuid>, Error> {
-        let account = &get_first(&request.items)?.account;
-        self.send_write(account, "/v1/issuances/bulk", request, Lane::Batch).await
+        let region = get_first(&request.items)?.account.get_region();
+        let call = build_json_write("/v1/issuances/bulk", request, Lane::Batch);
+        self.send_write(region, call, (&request.id, Sent::BulkIssuance(request))).await
     }
 
     /// Redeems money from an account.
     pub async fn redeem_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
-        self.send_write(&request.account, "/v1/redemptions", request, Lane::Single).await
+        let call = build_json_write("/v1/redemptions", request, Lane::Single);
+        self.send_write(
+            request.account.get_region(),
+            call,
+            (&request.id, Sent::Redemption(request)),
+        )
+        .await
     }
 
     /// Sends a transfer. A resend returns its current status with its original position.
     pub async fn send_transfer(&self, request: &TransferRequest) -> Result<Outcome<Uuid>, Error> {
-        self.send_write(&request.debit_account, "/v1/transfers", request, Lane::Single).await
+        let call = build_json_write("/v1/transfers", request, Lane::Single);
+        self.send_write(
+            request.debit_account.get_region(),
+            call,
+            (&request.id, Sent::Transfer(request)),
+        )
+        .await
     }
 
     /// Sends up to 8,192 independent transfers.
@@ -95,27 +124,31 @@ impl Client {
         items: &[TransferRequest],
         receipts: ReceiptMode,
     ) -> Result<BatchReply<Uuid>, Error> {
-        self.send_batch(&get_first(items)?.debit_account, "transfers", items, receipts).await
+        let account = &get_first(items)?.debit_account;
+        self.send_batch(account, "transfers", items, receipts, |it| (&it.id, Sent::Transfer(it)))
+            .await
     }
 
-    async fn send_write<Reply: DeserializeOwned>(
+    /// `expected` has the id of the reply, and the request that its receipt must contain.
+    pub(crate) async fn send_write<Id: DeserializeOwned + PartialEq + Display>(
         &self,
-        account: &AccountId,
-        path: &'static str,
-        request: &impl Serialize,
-        lane: Lane,
-    ) -> Result<Reply, Error> {
-        let call = build_write(PathAndQuery::from_static(path), encode_json(request), lane);
-        self.send_call(account.get_region(), call).await
+        region: &str,
+        call: Call,
+        expected: (&Id, Sent<'_>),
+    ) -> Result<Outcome<Id>, Error> {
+        let outcome = self.send_call(region, call).await?;
+        let check = self.check_outcome(region, &outcome, expected).await;
+        check.map(|()| outcome).map_err(report_unverified_write)
     }
 
-    async fn send_batch<Item: Serialize, Reply: DeserializeOwned>(
+    async fn send_batch<Item: Serialize, Id: DeserializeOwned + PartialEq + Display>(
         &self,
         account: &AccountId,
         collection: &str,
         items: &[Item],
         receipts: ReceiptMode,
-    ) -> Result<Reply, Error> {
+        describe_item: fn(&Item) -> (&Id, Sent<'_>),
+    ) -> Result<BatchReply<Id>, Error> {
         #[derive(Serialize)]
         struct BorrowedBatch<'a, Item> {
             items: &'a [Item],
@@ -124,7 +157,10 @@ impl Client {
         let query = if receipts == ReceiptMode::Shared { "?receipts=shared" } else { "" };
         let path = parse_path(format!("/v1/{collection}/batch{query}"))?;
         let call = build_write(path, encode_json(&BorrowedBatch { items }), Lane::Batch);
-        self.send_call(account.get_region(), call).await
+        let reply = self.send_call(account.get_region(), call).await?;
+        let check =
+            self.check_batch_reply(account.get_region(), &reply, items, describe_item).await;
+        check.map(|()| reply).map_err(report_unverified_write)
     }
 }
 
@@ -164,26 +200,27 @@ impl Client {
     /// Reads an account through `region`. If the account belongs to another region, the reply is
     /// as of a checkpoint that is no older than any that this client has read before.
     pub async fn get_account_via(&self, region: &str, id: &AccountId) -> Result<Account, Error> {
-        let min_checkpoint = Some(self.get_min_checkpoint()).filter(|&number| number > 0);
-        let path = append_query(format_account_path(id)?, [("min_checkpoint", min_checkpoint)]);
-        let result: Result<Account, Error> = self.send_read(region, path).await;
-        let checkpoint = match &result {
-            Ok(account) => account.checkpoint,
-            Err(error) => error.get_problem().and_then(|problem| problem.checkpoint),
-        };
-        self.raise_min_checkpoint(checkpoint.unwrap_or(0));
+        let is_remote = self.get_answering_region(region).map(|it| it != id.get_region());
+        let min_checkpoint = if is_remote == Some(false) { 0 } else { self.load_min_checkpoint()? };
+        let parameters = [("min_checkpoint", Some(min_checkpoint).filter(|&number| number > 0))];
+        let result =
+            self.send_read(region, append_query(format_account_path(id)?, parameters)).await;
+        let checkpoint = check_account_read(&result, id, is_remote, min_checkpoint);
+        // The number is durable before the caller sees the state that it belongs to.
+        if let Some(checkpoint) = checkpoint.map_err(Error::InvalidReply)? {
+            self.store_min_checkpoint(checkpoint).await?;
+        }
         result
     }
 
     /// Reads up to 8,192 accounts of one region in one linearizable read.
     pub async fn lookup_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, Error> {
-        self.send_lookup(
-            get_first(ids)?.get_region(),
-            "/v1/accounts/lookup",
-            ids,
-            Origin::default(),
-        )
-        .await
+        let region = get_first(ids)?.get_region();
+        let accounts =
+            self.send_lookup(region, "/v1/accounts/lookup", ids, Origin::default()).await?;
+        accept_reply(accounts, |accounts| {
+            check_lookup(accounts, ids, |it: &Account, id| check_field("account", &it.id, id))
+        })
     }
 
     /// Reads a transfer with its current status and its receipt.
@@ -193,8 +230,13 @@ impl Client {
         id: Uuid,
         origin: impl Into<Origin<'_>>,
     ) -> Result<Transfer, Error> {
-        let path = append_query(format!("/v1/transfers/{id}"), origin.into().list_parameters());
-        self.send_read(region, path).await
+        let origin = origin.into();
+        let path = append_query(format!("/v1/transfers/{id}"), origin.list_parameters());
+        let transfer = accept_reply(self.send_read(region, path).await?, |it: &Transfer| {
+            check_transfer_key((it.id, &it.debit_account), id, origin)
+        })?;
+        self.check_transfer(region, &transfer).await.map_err(Error::InvalidReply)?;
+        Ok(transfer)
     }
 
     /// Reads up to 8,192 transfers with their current statuses, without receipts.
@@ -204,7 +246,13 @@ impl Client {
         ids: &[Uuid],
         origin: impl Into<Origin<'_>>,
     ) -> Result<Vec<Option<Transfer>>, Error> {
-        self.send_lookup(region, "/v1/transfers/lookup", ids, origin.into()).await
+        let origin = origin.into();
+        let transfers = self.send_lookup(region, "/v1/transfers/lookup", ids, origin).await?;
+        let check_transfer = |it: &Transfer, &id: &Uuid| {
+            check_transfer_key((it.id, &it.debit_account), id, origin)?;
+            self.check_region(&it.position.region, region)
+        };
+        accept_reply(transfers, |transfers| check_lookup(transfers, ids, check_transfer))
     }
 
     /// Fetches a transfer's proof against `checkpoint`, by default the latest.
@@ -215,9 +263,14 @@ impl Client {
         origin: impl Into<Origin<'_>>,
         checkpoint: Option<u64>,
     ) -> Result<Proof, Error> {
-        let [bank, source_region] = origin.into().list_parameters();
+        let origin = origin.into();
+        let [bank, source_region] = origin.list_parameters();
         let parameters = [bank, source_region, ("checkpoint", checkpoint.map(|it| it.to_string()))];
-        self.send_read(region, append_query(format!("/v1/transfers/{id}/proof"), parameters)).await
+        let path = append_query(format!("/v1/transfers/{id}/proof"), parameters);
+        accept_reply(self.send_read(region, path).await?, |proof: &Proof| {
+            check_transfer_key((proof.transfer.id, &proof.transfer.debit_account), id, origin)?;
+            check_option("checkpoint", proof.checkpoint, checkpoint)
+        })
     }
 
     /// Reads the checkpoint with `number`, by default the latest that `region` knows.
@@ -226,8 +279,9 @@ impl Client {
         region: &str,
         number: Option<u64>,
     ) -> Result<Checkpoint, Error> {
-        let number = number.map_or("latest".into(), |number| number.to_string());
-        self.send_read(region, format!("/v1/checkpoints/{number}")).await
+        let name = number.map_or("latest".into(), |number| number.to_string());
+        let checkpoint = self.send_read(region, format!("/v1/checkpoints/{name}")).await?;
+        accept_reply(checkpoint, |it: &Checkpoint| check_option("number", it.number, number))
     }
 
     /// Reads the reconciliation report of `bank`, or all that the credential may see, once a
@@ -238,17 +292,33 @@ impl Client {
         bank: Option<u16>,
     ) -> Result<Reconciliation, Error> {
         let filter = bank.map(|bank| format!("&bank={bank}")).unwrap_or_default();
-        self.send_read(region, format!("/v1/reconciliation?wait_for_checkpoint=true{filter}")).await
+        let path = format!("/v1/reconciliation?wait_for_checkpoint=true{filter}");
+        self.read_reconciliation(region, path, bank).await
     }
 
     /// Reads the reconciliation report with the latest checkpoint that `region` knows.
     pub async fn get_reconciliation(&self, region: &str) -> Result<Reconciliation, Error> {
-        self.send_read(region, "/v1/reconciliation".into()).await
+        self.read_reconciliation(region, "/v1/reconciliation".into(), None).await
     }
 
     /// Reads the status of one replica of `region`, usually the leader.
     pub async fn get_status(&self, region: &str) -> Result<Status, Error> {
-        self.send_read(region, "/v1/status".into()).await
+        let status = self.send_read(region, "/v1/status".into()).await?;
+        accept_reply(status, |it: &Status| self.check_region(&it.region, region))
+    }
+
+    async fn read_reconciliation(
+        &self,
+        region: &str,
+        path: String,
+        bank: Option<u16>,
+    ) -> Result<Reconciliation, Error> {
+        accept_reply(self.send_read(region, path).await?, |report: &Reconciliation| {
+            report.banks.iter().try_for_each(|row| {
+                check_option("bank", row.bank, bank)?;
+                self.check_region(&row.source, region)
+            })
+        })
     }
 
     async fn send_read<Reply: DeserializeOwned>(
@@ -284,6 +354,10 @@ impl Client {
 
 fn build_write(path: PathAndQuery, body: Bytes, lane: Lane) -> Call {
     Call { method: Method::POST, path, body, lane, is_write: true }
+}
+
+pub(crate) fn build_json_write(path: &'static str, request: &impl Serialize, lane: Lane) -> Call {
+    build_write(PathAndQuery::from_static(path), encode_json(request), lane)
 }
 
 fn encode_json(document: &impl Serialize) -> Bytes {

@@ -10,6 +10,7 @@ use zledger_api::{AccountId, FeedPage, StatementPage};
 use crate::activity::{FeedQuery, StatementQuery};
 use crate::audit::build_large_read;
 use crate::client::decode_reply;
+use crate::replies::{accept_reply, check_feed_page, check_statement_page};
 use crate::{Client, Error};
 
 /// The end of a page that is searched for its cursor.
@@ -55,7 +56,9 @@ impl Pager<FeedPage> {
     /// Like [`Client::get_events`].
     pub async fn get_events(&mut self, query: &FeedQuery) -> Result<FeedPage, Error> {
         let format_next_path = |cursor| Ok(FeedQuery { cursor, ..query.clone() }.format_path());
-        self.read_page(query.format_path(), format_next_path).await
+        let page = self.read_page(query.format_path(), format_next_path).await?;
+        let region = self.client.get_answering_region(&self.region);
+        accept_reply(page, |page| check_feed_page(page, region, query))
     }
 }
 
@@ -67,7 +70,8 @@ impl Pager<StatementPage> {
         query: &StatementQuery,
     ) -> Result<StatementPage, Error> {
         let format_next_path = |cursor| StatementQuery { cursor, ..query.clone() }.format_path(id);
-        self.read_page(query.format_path(id)?, format_next_path).await
+        let page = self.read_page(query.format_path(id)?, format_next_path).await?;
+        accept_reply(page, |page| check_statement_page(page, id, query))
     }
 }
 

@@ -7,11 +7,10 @@ use clap::{Args, Subcommand};
 use zledger_client::api::{
     AccountAction, AccountId, Amount, Currency, OpenAccountRequest, SupplyRequest, Uuid,
 };
+use zledger_client::{Client, ClientConfig};
 
 use super::{
-    Options,
-    checkpoint_file::CheckpointFile,
-    import,
+    Options, import,
     output::{format_fields, print_document, print_outcome, resolve_request_id},
     run_to_completion, statement,
 };
@@ -135,15 +134,10 @@ async fn change_status(
 
 async fn show_account(options: &Options, arguments: ShowArguments) -> Result<()> {
     let ShowArguments { account: id, region, state_directory } = arguments;
-    let session = options.open_owner_session(&id)?;
-    let state_directory = options.get_state_directory(state_directory);
-    let checkpoint_file = CheckpointFile::locate(&state_directory, &session)?;
-    session.client.raise_min_checkpoint(checkpoint_file.read_number()?);
+    let state_directory = Some(options.get_state_directory(state_directory));
+    let config = ClientConfig { state_directory, ..options.open_owner_session(&id)?.config };
     let region = region.as_deref().unwrap_or(id.get_region());
-    let result = session.client.get_account_via(region, &id).await;
-    // The number is durable before the user sees the state that it belongs to.
-    checkpoint_file.raise_number(session.client.get_min_checkpoint())?;
-    let account = result?;
+    let account = Client::new(&config)?.get_account_via(region, &id).await?;
     let fields = [
         ("id", Some(account.id.to_string())),
         ("status", Some(account.status.to_string())),

@@ -177,8 +177,6 @@ async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()>
         Some(_) => client.get_proof(&region, key.id, key.get_origin(), checkpoint).await?,
         None => wait_for_proof(&client, &region, key.id, key.get_origin()).await?,
     };
-    let (actual, expected) = (proof.transfer.id, key.id);
-    anyhow::ensure!(actual == expected, "the proof is of transfer {actual}; expected {expected}");
     for region in &proof.unavailable_regions {
         eprintln!("warning: region {region} is unreachable, so the proof lacks its step");
     }

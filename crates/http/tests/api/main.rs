@@ -2,6 +2,7 @@
 
 mod documents;
 mod limits;
+mod replies;
 mod retries;
 mod roles;
 mod slow_link;

@@ -6,7 +6,7 @@ use std::{
     rc::Rc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
@@ -121,8 +121,6 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     break;
                 }
             };
-            let (actual, expected) = (reply.results.len(), items.len());
-            ensure!(actual == expected, "a reply has {actual} results for {expected} rows");
             if let Some(file) = receipts.filter(|_| !reply.receipts.is_empty()) {
                 file.append_reply(&reply)
                     .context("cannot write to the --receipts file; run the import again")?;
@@ -131,7 +129,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                 BatchResult::Recorded(it) => RowResult::Recorded(it.status, it.reason, it.position),
                 BatchResult::Failed { .. } => RowResult::Conflict,
             }));
-            progress.inc(expected as u64);
+            progress.inc(items.len() as u64);
         }
         Ok(results)
     }

@@ -33,6 +33,12 @@ pub struct RegionState {
     pub blocked_bank: watch::Sender<Option<BankId>>,
     /// If set, every proof is of this transfer instead of the requested one.
     pub proven_id: Option<TransferId>,
+    /// Whether every write and read of a transfer gets the result of the first request.
+    pub answers_with_first_event: bool,
+    /// Whether receipts have an invalid signature.
+    pub forges_signatures: bool,
+    pub ignores_min_checkpoint: bool,
+    pub membership_read_count: usize,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -56,9 +62,10 @@ impl MemoryBackend {
         }
         let mut acknowledgement = Acknowledgement { results: Vec::new(), receipts: Vec::new() };
         for request in requests {
-            let index = state.append_once(&request);
+            let index =
+                if state.answers_with_first_event { 0 } else { state.append_once(&request) };
             let (recorded, status) = &state.log[index];
-            if *recorded != request {
+            if *recorded != request && !state.answers_with_first_event {
                 acknowledgement.results.push(RequestResult::Conflict);
                 continue;
             }
@@ -71,9 +78,12 @@ impl MemoryBackend {
     }
 
     fn sign_receipt(&self, state: &RegionState, Position { height, .. }: Position) -> Receipt {
-        let request = state.log[height as usize - 1].0.clone();
-        let is_held = is_cross_region(&request);
-        let outcome = if is_held { Outcome::Held { sequence: 0 } } else { Outcome::Settled };
+        let (request, status) = state.log[height as usize - 1].clone();
+        let outcome = match status {
+            Status::Rejected(reason) => Outcome::Rejected(reason),
+            _ if is_cross_region(&request) => Outcome::Held { sequence: 0 },
+            _ => Outcome::Settled,
+        };
         let event = Event::Request { request: Cow::Owned(request), outcome };
         let header = BlockHeader {
             region: self.signer.region,
@@ -83,7 +93,8 @@ impl MemoryBackend {
             is_sealed: false,
             events: TreeHead { size: 1, root: event.compute_hash() },
         };
-        let signature = self.signer.sign(header.compute_hash());
+        let digest = if state.forges_signatures { Hash::default() } else { header.compute_hash() };
+        let signature = self.signer.sign(digest);
         Receipt { header, signature, first_index: 0, events: vec![event], proof: Vec::new() }
     }
 }
@@ -101,7 +112,8 @@ impl RegionState {
     }
 
     fn find_transfer(&self, bank: BankId, id: TransferId) -> Option<TransferRecord> {
-        let index = *self.log_indexes.get(&RequestKey { bank, id })?;
+        let index = self.log_indexes.get(&RequestKey { bank, id }).copied();
+        let index = if self.answers_with_first_event { 0 } else { index? };
         let (Request::Transfer(transfer), status) = self.log[index].clone() else { return None };
         Some(TransferRecord { transfer, status, position: get_position(index) })
     }
@@ -192,7 +204,7 @@ impl Backend for MemoryBackend {
         min_checkpoint: u64,
     ) -> Result<RemoteAccount, ServiceError> {
         let state = self.lock_state();
-        if state.checkpoint < min_checkpoint {
+        if state.checkpoint < min_checkpoint && !state.ignores_min_checkpoint {
             return Err(ServiceError::Unavailable(format!("behind checkpoint {min_checkpoint}")));
         }
         let account = state.accounts.get(&id).copied();
@@ -267,6 +279,7 @@ impl Backend for MemoryBackend {
     }
 
     async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
+        self.lock_state().membership_read_count += 1;
         Ok(self.get_membership())
     }
 
