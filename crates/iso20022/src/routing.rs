@@ -78,7 +78,9 @@ impl<'a> Router<'a> {
     ) -> Result<AccountId, StatusReason> {
         let terms = instruction.terms.as_ref().map_err(Clone::clone)?;
         route.deadline_ms = terms.schedule.get_deadline_ms(self.context.time_ms)?;
-        instruction.duplicate_rejection.clone().map_or(Ok(()), Err)?;
+        let rejection =
+            instruction.duplicate_rejection.as_ref().or(terms.method_rejection.as_ref());
+        rejection.cloned().map_or(Ok(()), Err)?;
         if self.context.version < ProtocolVersion::V2 {
             instruction.check_version_1()?;
         }

@@ -17,6 +17,8 @@ const CREDIT_ACCOUNT_NAMES: [&str; 5] =
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Terms {
     pub schedule: Schedule,
+    /// Set if the message asks for a way of settling that the ledger does not have.
+    pub method_rejection: Option<StatusReason>,
     pub settlement_accounts: Vec<NamedAccount>,
     /// Whether `SttlmMtd` is `INGA`, with which `SttlmAcct` can be the instructed agent's.
     pub can_credit_settlement_account: bool,
@@ -47,21 +49,24 @@ impl Terms {
     fn add_settlement_information(mut self, parent: &Element) -> Result<Self, StatusReason> {
         let Some(information) = parent.find_element("SttlmInf")? else { return Ok(self) };
         let method = information.find_text("SttlmMtd")?;
-        let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
-        if method == Some("COVE") || cover_agent.is_some() {
-            return Err(ReasonCode::TransactionNotSupported.with_detail(format!(
-                "{} says that a separate cover payment moves the money; send that pacs.009",
-                cover_agent.map_or("SttlmMtd COVE", |agent| &agent.name)
-            )));
-        }
-        if let Some(method) = method.filter(|it| !["CLRG", "INDA", "INGA"].contains(it)) {
-            let detail = format!("SttlmMtd must be CLRG, INDA or INGA: {method:?}");
-            return Err(ReasonCode::TransactionNotSupported.with_detail(detail));
-        }
+        self.method_rejection = self.method_rejection.or(check_method(information, method).err());
         self.can_credit_settlement_account |= method == Some("INGA");
         self.settlement_accounts.extend(NamedAccount::read(information, "SttlmAcct")?);
         Ok(self)
     }
+}
+
+fn check_method(information: &Element, method: Option<&str>) -> Result<(), StatusReason> {
+    let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
+    let detail = match (method, cover_agent) {
+        (Some("COVE"), _) | (_, Some(_)) => format!(
+            "{} says that a separate cover payment moves the money; send that pacs.009",
+            cover_agent.map_or("SttlmMtd COVE", |agent| &agent.name)
+        ),
+        (None | Some("CLRG" | "INDA" | "INGA"), None) => return Ok(()),
+        (Some(method), None) => format!("SttlmMtd must be CLRG, INDA or INGA: {method:?}"),
+    };
+    Err(ReasonCode::TransactionNotSupported.with_detail(detail))
 }
 
 fn read_accounts(

@@ -7,8 +7,8 @@ use zledger_iso20022::{
     Instruction, Payment, Route, Router, RoutingContext, adopt_placeholder_record,
 };
 use zledger_types::{
-    Acknowledgement, BankId, CredentialId, Principal, Receipt, ReceiptMode, Request, RequestResult,
-    ServiceError, Transfer, TransferId, TransferRecord, get_unix_ms,
+    Acknowledgement, BankId, ClockStatus, CredentialId, Principal, Receipt, ReceiptMode, Request,
+    RequestResult, ServiceError, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
 use super::Answer;
@@ -58,11 +58,11 @@ async fn route_payments<B: Backend>(
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
     let settings = service.backend.read_settings().await?;
-    let time_ms = settings.time_ms;
-    let ledger_time_ms = match list_instructions(&payments).any(Instruction::has_schedule) {
-        true => get_unix_ms(service.backend.read_certified_head().await?.head.time_ms),
-        false => time_ms,
-    };
+    let [time_ms, ledger_time_ms] =
+        match list_instructions(&payments).any(Instruction::has_schedule) {
+            true => read_times(&*service.backend).await?,
+            false => [settings.time_ms; 2],
+        };
     let (validator, item_count) = (service.create_validator(Principal::Bank(bank)), payments.len());
     let route = move || {
         let (genesis, version) = (&*validator.genesis, settings.administration.protocol_version);
@@ -78,7 +78,7 @@ async fn route_payments<B: Backend>(
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
                 return Err(Error::from(ServiceError::Unavailable(format!(
-                    "a date or time of payment {id:?} lies between this replica's clock and the \
+                    "a date or time of payment {id:?} lies between the region's clocks and the \
                      ledger's time; nothing was submitted, so resend the message"
                 ))));
             }
@@ -88,6 +88,18 @@ async fn route_payments<B: Backend>(
         Ok((payments, routes))
     };
     service.run_job(item_count, route).await
+}
+
+/// Returns the region's Unix time, and a second one that the result of a payment must agree with.
+async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
+    let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
+    let ledger_time_ms = match source {
+        TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
+        TimeSource::Minority | TimeSource::None => {
+            get_unix_ms(backend.read_certified_head().await?.head.time_ms)
+        }
+    };
+    Ok([unix_ms, ledger_time_ms])
 }
 
 fn list_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction> {
