@@ -65,7 +65,8 @@ Two liveness holes followed, each with a scripted test:
    loss. Both were wider than the fault model, which covers one voter without a damaged disk, and both
    faults at once from four voters up. Each seed now has a minimum of 1 to 4 voters, and the quorum
    rule decides which faults a set of that size tolerates. Seeds `0..1200` with `--change-members true`
-   passed, with 3,073 commands after both faults and 3,209 to an only voter.
+   passed, with 3,073 commands after both faults and 3,209 to an only voter. Sets of 2 and 3 voters
+   now have both faults too, with an operator who attests ([rejoin](rejoin.md#what-the-simulator-found)).
 4. **A watcher reported a serving region as unavailable.** It read the member sets from the replica
    that had just signed its statement, and retried there after that replica's removal. On two busy
    cores, 3 of 16 runs of the test that shrinks a region failed. Failing over through the
