@@ -48,8 +48,65 @@ The digest first omitted the settlement date, which a gateway may renew in a res
 uses one `TxId` again on another day then got `ACSC` for a payment that moved nothing. The date now
 counts unless the payment has a UETR, the only id that is unique forever.
 
-A new field in `Transfer` would have been tidier, but every transfer of a drain would carry it, and
-four decoders would change.
+## Where the ids are stored
+
+Release 0.1 put them into `reference`, because a new field would cost every transfer of a drain a
+byte and change four decoders. That was wrong twice. 35 characters can have 140 bytes, so a long id
+was cut to 63, and any JSON sender could write a text that a statement read as ids.
+
+| Option | Result |
+|---|---|
+| A new field | Changes the bytes of every old transfer. Not built |
+| A three-variant enum in place of the `Option` | 24 bytes instead of 16 in `Transfer`. Not built |
+| `Option<Box<Reference>>`, encoded as one enum whose variants 0 and 1 are the old bytes | Chosen. `Transfer` has 72 bytes. A text costs a second allocation, which was not measured |
+
+An old text does not say who wrote it. It counts as a payment only if it is byte for byte what the
+gateway could have written for that transfer id; the sender could then have sent that message too.
+A new JSON text of that form becomes `Literal`. Deciding by the height of the activation would fail
+for a hold that leaves a region at version 1 and is credited at version 2.
+
+A transfer now has up to 528 bytes, and had about 200. From the constants: a range of parcels is at
+most 128 KiB and one parcel of 132 KiB, against a limit of 1 MiB; a round of the batcher is at most
+about 24,000 transfers or 12.7 MB, against a frame of 16 MiB.
+
+## Placeholders and duplicates
+
+`NOTPROVIDED` in `TxId` gave all of a bank's such payments one transfer id. They now use the id of a
+payment without `TxId`, which creates three ways to pay twice:
+
+| Case | Measure |
+|---|---|
+| 0.1 settled the payment under the placeholder's id | That id is looked up first, and used if the digest matches. The message's other such payments are `AM05` |
+| They would shift the count of the message's payments without `TxId` | They are counted last |
+| During an upgrade, a retry reaches a 0.1 replica | At version 1 they are rejected. Only one per bank had ever settled |
+
+Two errors remain, because 0.1 stored no `MsgId` and no `AM05`. A new message that equals that one old
+payment in every element, and in its date, is taken for its resend. And a message that 0.1 rejected
+only for its placeholder settles if it is sent again at version 2.
+
+For a flagged duplicate without an id, an index of content digests could find the original under
+another `MsgId`. But it cannot tell the original from an equal, earlier payment, and 0.1's history
+has no such index. The payment is rejected.
+
+## Dates, times and settlement accounts
+
+Queuing a future payment needs replicated timers and a cancellation, so it is rejected. Every new
+rejection is recorded, so that it is final, and so that an earlier record under the id is found first:
+a resend of what 0.1 settled, or one that arrives after its `RjctTm`, gets its first outcome. Leaving
+`RjctTm` to the `deadline` alone would hold an expired payment for a whole outage.
+
+Regions have no time zone. UTC alone rejects Singapore's payments until 08:00, and accepting any date
+that has begun somewhere settles up to a day early. The message's own offset decides.
+
+`SttlmAcct` cannot select another region: 0.1 ignored it and settled at home, so a resend would
+settle again there. A `SttlmAcct` that is no ledger account is rejected, although two third-party
+samples have one, because paying from the default account is not what the message says.
+
+## A receiver's status query
+
+The index is by sender and id, and a query names no sender. A second index by receiver would add a
+write to every transfer. The gateway instead looks the id up for each member, and throttles large
+queries. Senders' ids can collide, so the answer names the sender, the accounts and the amount.
 
 ## Rejections that depend on the directory
 
@@ -73,6 +130,26 @@ answer is `PDNG AG09`.
 allocated for the excess. The tree is then searched by local name. Types generated from the schemas
 would need one set for each version, and would refuse two of the eleven third-party samples whose
 meaning is clear: one has elements out of order, and one has no `Document`.
+
+Elements shared a namespace only with their predecessor, so two alternating namespaces of 4,000 bytes
+were copied 500,000 times. Interning would still hash 2 GB. Each declaration is now copied once, and
+found by its prefix. The threads for large bodies were first in, first out; callers now take turns,
+and one holds at most two of the four. The two changes were measured together.
+
+One region of three replicas, on a shared 32-core machine with a load average of 38 to 135. Eight
+connections of one bank repeat the 3 MB message, while another bank sends batches of 100 transfers to
+the same replica for 10 s. The runs alternated; the new binary had the dev profile. No batch failed.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| One message: growth of the peak RSS, MiB | 2,135; 2,133; 2,135 | 91; 89; 91 |
+| One message: seconds | 4.8; 7.4; 2.7 | 0.14; 0.23; 0.23 |
+| Eight connections: peak RSS, MiB | 8,433; 8,540; 7,234 | 416; 386; 418 |
+| The other bank's p99 alone, ms | 12.0; 11.3; 14.5 | 14.6; 14.0; 17.3 |
+| Beside them, ms | 6,652; 8,252; 4,558 (the worst of 3 to 5 batches) | 23.7; 34.5; 24.5 |
+| Ratio | | 1.6; 2.5; 1.4 |
+
+The load average rose from 45 to 75 around the run with 2.5, whose cause was not isolated.
 
 The first camt.053 writer split paths and text with `str::split`, and took 3.2 µs for an entry in one
 run on a busy machine. Splitting bytes, and copying plain ASCII without escaping, gave 0.8 to 1.9 µs
