@@ -5,4 +5,5 @@ mod channels;
 mod checkpoints;
 mod harness;
 mod members;
+mod restore;
 mod routing;

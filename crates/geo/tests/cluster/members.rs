@@ -225,9 +225,81 @@ fn region_that_lost_its_own_set_raises_an_alarm_about_itself() {
     cluster.change_leader(0);
     cluster.run_for(2000);
     cluster.network.heal_links();
-    cluster.run_until(15_000, |cluster| get_alarm(cluster, ORIGIN).is_some());
+    cluster.run_until(5000, |cluster| get_alarm(cluster, ORIGIN).is_some());
     assert_eq!(get_alarm(&cluster, ORIGIN).unwrap().kind, AlarmKind::Rollback);
     check_checkpoints_resume(&mut cluster);
+}
+
+/// Restores `ORIGIN` to long before a rotation, with the key that `select_signer` takes from the
+/// old and the new one. It certifies no head, and reaches region 0 alone.
+fn restore_without_heads(select_signer: fn([Arc<Signer>; 2]) -> Arc<Signer>) -> Cluster {
+    let mut cluster = Cluster::start();
+    let Backup { height, signer: old } = Backup::create(&cluster);
+    cluster.run_with_load(5000);
+    rotate_key(&mut cluster, 101);
+    cluster.run_for(1000);
+    let signer = select_signer([old, cluster.regions[ORIGIN].config.signer.clone()]);
+    cluster.network.cut_links(|low, high| (low, high) == (1, ORIGIN));
+    Backup { height, signer }.restore(&mut cluster);
+    cluster.regions[ORIGIN].has_keys = false;
+    cluster.run_until(4000, |cluster| get_alarm(cluster, ORIGIN).is_some());
+    cluster
+}
+
+#[test]
+fn region_without_its_old_keys_admits_its_rollback_to_every_region() {
+    let mut cluster = restore_without_heads(|[_, new]| new);
+    cluster.run_until(1000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    check_checkpoints_resume(&mut cluster);
+}
+
+#[test]
+fn admission_with_a_retired_key_stops_no_channel() {
+    let mut cluster = restore_without_heads(|[old, _]| old);
+    cluster.run_for(5000);
+    assert_eq!([0, 1].map(|it| get_alarm(&cluster, it)), [None, None]);
+}
+
+/// Makes the next sessions of `ORIGIN` those of a removed replica.
+fn retire_leader(cluster: &mut Cluster) {
+    (0..ORIGIN).for_each(|it| cluster.regions[it].retired_peer = Some(RegionId(ORIGIN as u8)));
+}
+
+#[test]
+fn rollback_is_proven_over_the_session_of_a_removed_replica() {
+    let mut cluster = Cluster::start();
+    let backup = Backup::create(&cluster);
+    cluster.run_with_load(3000);
+    retire_leader(&mut cluster);
+    backup.restore(&mut cluster);
+    cluster.run_until(2000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    assert_eq!(get_alarm(&cluster, 0).unwrap().verify(&get_genesis(&cluster, 0)), Ok(()));
+}
+
+#[test]
+fn removed_replica_exchanges_no_parcel_head_or_vote() {
+    let mut cluster = Cluster::start();
+    retire_leader(&mut cluster);
+    cluster.change_leader(ORIGIN);
+    cluster.regions[ORIGIN].stop_deposed_leader();
+    cluster.run_for(2000);
+    let get_progress = |cluster: &Cluster| {
+        let view = &cluster.regions[ORIGIN].view;
+        (view.foreign_heads.clone(), view.global.get_checkpoint_number())
+    };
+    let progress = get_progress(&cluster);
+    cluster.submit_transfer(0, ORIGIN);
+    cluster.submit_transfer(ORIGIN, 0);
+    cluster.run_for(10_000);
+    assert_eq!(get_progress(&cluster), progress);
+    for (region, peer) in [(0, ORIGIN), (ORIGIN, 0)] {
+        assert_eq!(cluster.regions[region].view.peers[peer].decided_count, 0);
+    }
+    assert_eq!(cluster.regions[0].view.peers[ORIGIN].link.mode, LinkMode::Autonomous);
+
+    (0..ORIGIN).for_each(|it| cluster.regions[it].retired_peer = None);
+    cluster.change_leader(ORIGIN);
+    cluster.drain_and_check(20_000);
 }
 
 /// Collects the warnings and errors that are logged.

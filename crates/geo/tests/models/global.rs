@@ -4,12 +4,17 @@
 //! gateway keeps running: it receives, answers and may still lead, but commits no write. A reply is
 //! recorded by its recipient when it is sent, and counted by a separate action at any later time.
 //! Replication copies the whole log, and each global leader appends one entry.
+//!
+//! A restore returns a region to any state that it has stored, and ends its gateways. Its replies
+//! stay recorded. A leader appends a second entry once the restore has happened, which stands for
+//! one with a new head of that region.
 
 use stateright::{Model, Property};
 
 use crate::{assert_counterexample, assert_properties};
 
 const REGION_COUNT: usize = 3;
+const RESTORED: usize = 0;
 const AGREEMENT: &str = "all regions derive the same checkpoints";
 
 /// The protocol, or a weakening of it that the checker must refute.
@@ -28,10 +33,16 @@ enum Variant {
     StaleView,
     /// Stored entries become checkpoints although a pending write replaces them.
     UnboundedCommitIndex,
+    /// A restored region votes and campaigns at once.
+    VoteAfterRestore,
+    /// A restored region acknowledges uncommitted entries at once.
+    AcknowledgementAfterRestore,
+    /// Any checkpoint ends the abstention, also one from before the restore.
+    AbstentionUntilAnyCheckpoint,
 }
 
-/// The term, and the gateway that created the entry.
-type Entry = (u8, u8);
+/// The term, the gateway that created the entry, and whether that was after the restore.
+type Entry = (u8, u8, bool);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Storage {
@@ -63,13 +74,18 @@ struct Gateway {
     commit_index: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     regions: [Storage; REGION_COUNT],
     gateways: Vec<Gateway>,
     /// The longest sequence of entries that any gateway committed or any region recorded.
     chain: Vec<Entry>,
     has_conflict: bool,
+    /// The state of region `RESTORED` that a restore returns to.
+    backup: Storage,
+    is_restored: bool,
+    /// Whether region `RESTORED` abstains.
+    is_abstaining: bool,
 }
 
 /// Each names gateways by index.
@@ -83,6 +99,9 @@ enum Action {
     CommitWrite(usize),
     RecordCheckpoints(usize),
     Depose(usize),
+    BackUp,
+    Restore,
+    AppendEntry(usize),
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +110,7 @@ struct Group {
     /// The highest term in which each region campaigns.
     max_terms: [u8; REGION_COUNT],
     max_change_count: usize,
+    can_restore: bool,
 }
 
 impl Gateway {
@@ -118,9 +138,52 @@ impl State {
 }
 
 impl Group {
+    /// Returns whether `gateway` withholds its part in a campaign, or else in a leader's commit.
+    fn is_abstaining(&self, state: &State, gateway: usize, role: Role) -> bool {
+        let is_omitted = matches!(
+            (self.variant, role),
+            (Variant::VoteAfterRestore, Role::Candidate)
+                | (Variant::AcknowledgementAfterRestore, Role::Leader)
+        );
+        state.is_abstaining
+            && usize::from(state.gateways[gateway].region) == RESTORED
+            && !is_omitted
+    }
+
+    fn restore_region(&self, state: &mut State) -> Option<()> {
+        (self.can_restore && !state.is_restored).then_some(())?;
+        let backup = std::mem::take(&mut state.backup);
+        let (current, durable) = (backup.clone(), backup.clone());
+        state.gateways[RESTORED] =
+            Gateway { region: RESTORED as u8, current, durable, ..Gateway::default() };
+        // A grant names its candidate's incarnation. An acknowledgement does not.
+        for gateway in &mut state.gateways {
+            gateway.pending_reply.take_if(|reply| *reply == (RESTORED as u8, Role::Candidate));
+        }
+        (state.regions[RESTORED], state.is_restored, state.is_abstaining) = (backup, true, true);
+        Some(())
+    }
+
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
+            Action::BackUp => {
+                (self.can_restore && !state.is_restored).then_some(())?;
+                state.backup = state.regions[RESTORED].clone();
+            }
+            Action::Restore => self.restore_region(state)?,
+            Action::AppendEntry(index) => {
+                let gateway = &mut state.gateways[index];
+                let is_new = gateway.current.log.last().is_some_and(|entry| entry.2);
+                (gateway.role == Role::Leader && state.is_restored && !is_new).then_some(())?;
+                gateway.current.log.push((gateway.current.term, index as u8, true));
+                // The replies are for the whole log, so those for the shorter one are void.
+                gateway.replies = Default::default();
+                for follower in &mut state.gateways {
+                    follower.pending_reply.take_if(|reply| *reply == (index as u8, Role::Leader));
+                }
+            }
             Action::Campaign(index) => {
+                (!self.is_abstaining(state, index, Role::Candidate)).then_some(())?;
                 let gateway = &mut state.gateways[index];
                 let max_term = self.max_terms[usize::from(gateway.region)];
                 (gateway.role != Role::Leader && gateway.current.term < max_term).then_some(())?;
@@ -165,6 +228,12 @@ impl Group {
                     stored.iter().zip(&gateway.current.log).take(gateway.commit_index.into());
                 let kept = pairs.take_while(|(stored, current)| stored == current || is_unbounded);
                 let entries: Vec<_> = kept.map(|(stored, _)| *stored).collect();
+                let is_any = self.variant == Variant::AbstentionUntilAnyCheckpoint;
+                if usize::from(gateway.region) == RESTORED
+                    && entries.iter().any(|it| it.2 || is_any)
+                {
+                    state.is_abstaining = false;
+                }
                 state.extend_chain(&entries);
             }
             Action::Depose(index) => {
@@ -185,6 +254,10 @@ impl Group {
 
     fn send_reply(&self, state: &mut State, index: usize) -> Option<()> {
         let (to, role) = state.gateways[index].pending_reply.take()?;
+        // An abstaining region acknowledges only committed entries, which changes nothing here.
+        if self.is_abstaining(state, index, role) {
+            return Some(());
+        }
         let [sender, recipient] = state.gateways.get_disjoint_mut([index, to.into()]).ok()?;
         let is_early = matches!(
             (self.variant, role),
@@ -204,7 +277,7 @@ impl Group {
         (2 * count > REGION_COUNT).then_some(())?;
         if gateway.role == Role::Candidate {
             gateway.set_role(Role::Leader);
-            gateway.current.log.push((gateway.current.term, index as u8));
+            gateway.current.log.push((gateway.current.term, index as u8, state.is_restored));
         } else {
             let log = gateway.current.log.clone();
             gateway.commit_index = log.len() as u8;
@@ -221,14 +294,22 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         let gateways =
             (0..REGION_COUNT as u8).map(|region| Gateway { region, ..Gateway::default() });
-        let (regions, chain) = Default::default();
-        vec![State { regions, gateways: gateways.collect(), chain, has_conflict: false }]
+        vec![State { gateways: gateways.collect(), ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
+        actions.extend([BackUp, Restore]);
         for (from, gateway) in state.gateways.iter().enumerate() {
-            let local = [Campaign, Reply, CountReplies, CommitWrite, RecordCheckpoints, Depose];
+            let local = [
+                Campaign,
+                Reply,
+                CountReplies,
+                CommitWrite,
+                RecordCheckpoints,
+                Depose,
+                AppendEntry,
+            ];
             actions.extend(local.map(|create_action| create_action(from)));
             let peers =
                 state.gateways.iter().enumerate().filter(|(_, it)| it.region != gateway.region);
@@ -250,20 +331,44 @@ impl Model for Group {
             Property::always(AGREEMENT, |_, state: &State| !state.has_conflict),
             Property::always("a majority stores every checkpoint", |_, state: &State| {
                 let holders = state.regions.iter().filter(|it| it.log.starts_with(&state.chain));
-                2 * holders.count() > REGION_COUNT
+                2 * (holders.count() + usize::from(state.is_abstaining)) > REGION_COUNT
             }),
-            Property::sometimes("a deposed gateway commits", |_, state: &State| {
+            Property::sometimes("a restored region leads again", |group: &Self, state: &State| {
+                !group.can_restore
+                    || (state.is_restored && state.gateways[RESTORED].role == Role::Leader)
+            }),
+            Property::sometimes("a deposed gateway commits", |group: &Self, state: &State| {
                 let is_stale =
                     |it: &Gateway| it.is_deposed && it.role == Role::Leader && !it.is_synced();
-                state.gateways.iter().any(|it| is_stale(it) && it.commit_index > 0)
+                group.max_change_count == 0
+                    || state.gateways.iter().any(|it| is_stale(it) && it.commit_index > 0)
             }),
             Property::sometimes("two leaders commit", |_, state: &State| state.chain.len() == 2),
         ]
     }
 }
 
-const GROUP: Group =
-    Group { variant: Variant::Complete, max_terms: [1, 2, 0], max_change_count: 1 };
+const GROUP: Group = Group {
+    variant: Variant::Complete,
+    max_terms: [1, 2, 0],
+    max_change_count: 1,
+    can_restore: false,
+};
+const RESTORED_GROUP: Group =
+    Group { max_terms: [2, 1, 2], max_change_count: 0, can_restore: true, ..GROUP };
+
+#[test]
+fn consensus_is_safe_across_a_restore() {
+    assert_properties(RESTORED_GROUP);
+}
+
+#[test]
+fn shorter_abstentions_are_refuted() {
+    use Variant::*;
+    for variant in [VoteAfterRestore, AcknowledgementAfterRestore, AbstentionUntilAnyCheckpoint] {
+        assert_counterexample(Group { variant, ..RESTORED_GROUP }, AGREEMENT);
+    }
+}
 
 #[test]
 fn consensus_is_safe_across_a_leader_change() {

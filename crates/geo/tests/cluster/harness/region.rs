@@ -7,7 +7,7 @@ use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, Amount, BankId, Block, CertifiedHead, Command, Control, Currency, Cut, Genesis,
+    AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut, Genesis,
     Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer, SupplyChange,
     Transfer, TransferId, Tree,
 };
@@ -45,6 +45,10 @@ pub struct Region {
     pub parcel_edit: Option<ParcelEdit>,
     /// Applied to every head before it is certified.
     pub head_edit: fn(&mut Head),
+    /// The region whose leader the transport reports as a removed replica.
+    pub retired_peer: Option<RegionId>,
+    /// Without the keys that its chain lists, the region certifies no head.
+    pub has_keys: bool,
     history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
@@ -78,6 +82,8 @@ impl Region {
             pending: Block::default(),
             parcel_edit: None,
             head_edit: |_| {},
+            retired_peer: None,
+            has_keys: true,
             deposed: None,
             sealed_at_ms: 0,
             has_open_parcels: true,
@@ -129,6 +135,9 @@ impl Region {
         let deposed = self.deposed.iter_mut().map(|(gateway, _)| gateway);
         for gateway in deposed.chain([&mut self.gateway]) {
             match event {
+                NetworkEvent::Connected if self.retired_peer == Some(peer) => {
+                    gateway.handle_retired_connected(peer);
+                }
                 NetworkEvent::Connected => gateway.handle_connected(now, peer),
                 NetworkEvent::Disconnected => gateway.handle_disconnected(peer),
                 NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
@@ -170,9 +179,16 @@ impl Region {
             head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
             (self.head_edit)(&mut head);
             self.cut.raise_head(&self.certify_head(head));
-            self.gateway.handle_head(self.cut.clone());
+            if self.has_keys {
+                self.gateway.handle_head(self.cut.clone());
+            }
         }
         Some(execution)
+    }
+
+    pub fn list_checkpoints(&self) -> Vec<Checkpoint> {
+        let numbers = 1..=self.view.global.get_checkpoint_number();
+        numbers.map(|number| self.history.read_checkpoint(number).unwrap()).collect()
     }
 
     pub fn prove_prefix(&self, old_height: u64, new_height: u64) -> PrefixProof {
