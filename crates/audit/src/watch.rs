@@ -101,8 +101,12 @@ impl<'a> Round<'a> {
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
         for alarm in alarms {
-            if self.findings.iter().all(|finding| finding.region != alarm.region) {
-                self.findings.push(alarm);
+            match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
+                Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
+                    *known = alarm
+                }
+                Some(_) => {}
+                None => self.findings.push(alarm),
             }
         }
         if self.findings.is_empty() {

@@ -1,6 +1,7 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::Value;
 use zledger_client::FeedQuery;
@@ -8,6 +9,7 @@ use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
 use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
+use crate::credentials::create_credential;
 use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
 const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
@@ -171,6 +173,102 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     back_up(&cluster).await;
     cluster.run_json(VERIFY).await;
     cluster.check_invariants().await;
+}
+
+/// Restores the only replica of `sg`, which is stopped, and starts it.
+async fn restore_single_replica(cluster: &TestCluster) {
+    let replica = ReplicaName::new("sg", 0);
+    // An operator may repeat the command.
+    for _ in 0..2 {
+        cluster.run_json(&format!("{} --whole-region", format_restore(&replica))).await;
+    }
+    cluster.restart_replicas(&[replica]).await;
+}
+
+#[tokio::test]
+async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("va:2:1", 0).await;
+    let get_number = async |region| cluster.get_newest_status(region).await.checkpoint;
+    let wait_for_new_checkpoints = async |region, other| {
+        let number = get_number(other).await + 2;
+        cluster.wait_for_checkpoint(region, |checkpoint| checkpoint.number > number).await;
+    };
+    for region in ["sg", "fra"] {
+        cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
+    }
+    wait_for_new_checkpoints("fra", "va").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    restore_single_replica(&cluster).await;
+
+    let number = get_number("va").await;
+    cluster.controller.heal(Some(["sg", "va"]), false).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "va:2:1", 5).await;
+    // This exceeds the longest global election timeout.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(get_number("va").await, number);
+
+    cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
+    wait_for_new_checkpoints("sg", "fra").await;
+    cluster.run_json("audit watch --state watch.json --once").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    wait_for_new_checkpoints("va", "sg").await;
+}
+
+#[tokio::test]
+async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lacks() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    back_up(&cluster).await;
+    let new = create_credential(&cluster, "new", "bank-1").await;
+    let rotate = "admin credential rotate new/bank-1.pem --holder hub";
+    cluster.run_json(&format!("{rotate} --replaces credentials/bank-1.pem")).await;
+    cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
+    let report = cluster.run_text("backup check backup").await;
+    assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
+    restore_single_replica(&cluster).await;
+
+    let request = build_transfer("sg:1:1", "sg:2:1", 1);
+    let error = cluster.get_client("bank-1").send_transfer(&request).await.unwrap_err();
+    assert!(error.to_string().contains("is revoked"), "{error}");
+    let error = cluster.get_client("bank-2").get_account(&"sg:2:1".into()).await.unwrap_err();
+    assert!(error.to_string().contains("is revoked"), "{error}");
+    assert_eq!(new.send_transfer(&request).await.unwrap().status, Settled);
+    cluster.run_json("audit export --output export").await;
+    cluster.run_json("audit replay export --trust-root trust-root.json").await;
+}
+
+/// A host kept its key after the rotation, and continued the old chain with it.
+#[tokio::test]
+async fn backup_that_continues_with_a_retired_key_is_refused() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replica = ReplicaName::new("sg", 0);
+    let key_path = cluster.get_directory().join("replicas/sg-0/signing.key");
+    let key = fs::read(&key_path).unwrap();
+    cluster.controller.save_disk(&replica).await.unwrap();
+    cluster.run_json("admin rotate-key sg").await;
+    let sets = cluster.run_json("admin members sg").await;
+    fs::write(cluster.get_directory().join("sets.json"), sets.to_string()).unwrap();
+    let verify = format!("{VERIFY} --member-sets sets.json");
+    let height = back_up(&cluster).await["height"].as_u64().unwrap();
+    cluster.run_json(&verify).await;
+
+    cluster.kill_replicas(std::slice::from_ref(&replica)).await;
+    fs::write(&key_path, key).unwrap();
+    cluster.controller.restore_region("sg").await.unwrap();
+    fs::remove_dir_all(cluster.get_directory().join("backup")).unwrap();
+    cluster.open_account("sg:1:1", 1).await;
+    while back_up(&cluster).await["height"].as_u64().unwrap() <= height {}
+    let refusal = cluster.run_failing(&verify).await;
+    assert!(refusal.contains("is not signed by"), "{refusal}");
 }
 
 /// No other region has seen the last transfer, so the check passes.

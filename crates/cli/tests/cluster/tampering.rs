@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use zledger_client::Method;
 use zledger_client::api::{
-    Checkpoint, LinkMode, Outcome, OutcomeStatus, Status, TransferRequest, Uuid,
+    Checkpoint, LinkMode, Outcome, OutcomeStatus, ProblemCode, Status, TransferRequest, Uuid,
 };
 use zledger_testbed::ReplicaName;
 
@@ -221,7 +221,7 @@ impl Fixture {
                         );
                         false
                     }
-                    Err(error) => error.to_string().contains("stopped by an alarm about sg"),
+                    Err(error) => error.has_code(ProblemCode::ChannelStopped),
                 }
             })
             .await;
@@ -288,16 +288,50 @@ async fn rehashed_reorder_is_proven() {
 async fn restore_to_before_a_key_rotation_is_detected() {
     let mut fixture = Fixture::start(&REGIONS[..2], 1).await;
     fixture.save_disks().await;
+    // An idle chain takes longer than the test's timeout to grow by this many blocks.
+    fixture.send_transfers(&["sg:1:2"; 400]).await;
     fixture.assert_success("admin rotate-key sg --cluster CLUSTER").await;
     let height = fixture.send_transfers(&["sg:1:2"]).await;
     fixture.wait_until_checkpointed("sg", height).await;
     let key_path = fixture.cluster.controller.get_directory().join("replicas/sg-0/signing.key");
     wait_until("the old key is erased", async || fs::metadata(&key_path).unwrap().len() == 32)
         .await;
+    fixture.assert_success(WATCH_PINNED).await;
 
     fixture.assert_success("dev restore-region --dir CLUSTER sg").await;
-    fixture.wait_for_alarm(&ReplicaName::new("sg", 0), &["rollback"]).await;
-    fixture.assert_finding(WATCH_UNPINNED, &["alarm"]).await;
+    for region in &REGIONS[..2] {
+        fixture.wait_for_alarm(&ReplicaName::new(region, 0), &["rollback"]).await;
+    }
+    for command in [WATCH_PINNED, WATCH_UNPINNED] {
+        fixture.assert_finding(&format!("{command} --timeout 2"), &["alarm"]).await;
+    }
+}
+
+/// The other region refuses that replica as a leader, and must still hear its heads.
+#[tokio::test]
+async fn restore_that_a_removed_replica_leads_is_proven() {
+    let mut fixture = Fixture::start(&REGIONS[..2], 3).await;
+    fixture.save_disks().await;
+    fixture.assert_success("admin remove-replica sg 2 --cluster CLUSTER").await;
+    let height = fixture.send_transfers(&["fra:1:1"]).await;
+    fixture.wait_until_checkpointed("sg", height).await;
+
+    fixture.cluster.controller.cut(None, false).await.unwrap();
+    fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
+    if fixture.cluster.list_leader_first("sg").await[0].index != 2 {
+        fixture
+            .assert_success("admin transfer-leadership sg 2 --timeout 60 --cluster CLUSTER")
+            .await;
+    }
+    fixture.cluster.controller.heal(None, false).await.unwrap();
+    let kinds = ["rollback", "fork"];
+    for replica in [ReplicaName::new("fra", 0), ReplicaName::new("sg", 2)] {
+        fixture.wait_for_alarm(&replica, &kinds).await;
+    }
+    let client = fixture.cluster.pin_client("bank-1", &ReplicaName::new("sg", 2));
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::ChannelStopped), "{error}");
+    fixture.assert_evidence(WATCH_UNPINNED, &kinds).await;
 }
 
 #[tokio::test]

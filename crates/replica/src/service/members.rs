@@ -128,7 +128,11 @@ impl<P: Ports> Service<P> {
             }
             None => Some("its addition to its region by `zledger admin add-replica`"),
             Some(member) if !member.is_voter => Some("its promotion from learner to voter"),
-            Some(_) => self.context.keys.find_in_set(set).is_none().then_some(
+            Some(_) if self.context.keys.find_in_set(set).is_some() => None,
+            Some(_) if self.context.get_history_alarm_kind().is_some() => {
+                Some("the member set that lists its signing_key, which its region's rollback lost")
+            }
+            Some(_) => Some(
                 "a member set that lists its signing_key; `zledger admin rotate-key` replaces a lost key",
             ),
         }
