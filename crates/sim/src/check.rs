@@ -10,6 +10,7 @@ mod channels;
 mod checkpoints;
 mod members;
 mod reads;
+mod restore;
 mod writes;
 
 use std::collections::BTreeMap;

@@ -35,6 +35,8 @@ define_counters! {
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
     DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
     Attestation: "The operator attested a disk.",
+    RegionRestore: "A region lost every disk, and was restored from a backup.",
+    GlobalWriteLost: "That backup lacked a global vote or entry.",
     DiskWipe: "A replica restarted with an empty disk.",
     Pause: "A process was paused.",
     ActorStall: "One actor was stalled while the others ran.",

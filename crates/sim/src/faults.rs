@@ -9,6 +9,7 @@ use zledger_types::{Command, Control, RegionId};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::process::Thread;
+use crate::region_restore::RestoreStep;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
@@ -77,6 +78,7 @@ pub(crate) enum FaultStep {
     /// Restores the first replica, and leaves it alone with the others, which are stale.
     ElectWithRollback(Address, Vec<Address>),
     RestoreTwoDisks([Address; 2]),
+    RestoreRegion(RestoreStep),
     BeginOutage,
     /// Sends an operator's command about members, and schedules the next.
     AdministerMembers,
@@ -114,6 +116,7 @@ impl World {
             FaultStep::RestoreTwoDisks(restored) => self.restore_two_disks(restored),
             FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::Upgrade => self.continue_upgrade(),
+            FaultStep::RestoreRegion(step) => self.run_restore_step(step),
             FaultStep::BeginOutage => self.begin_outage(),
         }
     }

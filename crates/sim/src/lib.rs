@@ -28,6 +28,7 @@ mod phases;
 mod planted;
 mod process;
 mod random;
+mod region_restore;
 mod scenario;
 mod upgrade;
 mod wan;

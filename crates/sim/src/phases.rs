@@ -24,6 +24,7 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
+        let has_restore = self.plan_region_restore();
         self.run_safety_phase()?;
         let is_upgrading = self.scenario.upgrade_plan == UpgradePlan::Complete;
         if is_upgrading {
@@ -33,6 +34,10 @@ impl World {
             self.settle_members()?;
         }
         if self.random.draw_bool(1.0 / 3.0) {
+            // A restored region counts toward a majority only once the others have met without it.
+            if has_restore {
+                self.run_recovery()?;
+            }
             self.begin_permanent_faults();
             self.run_recovery()?;
             self.end_permanent_faults();

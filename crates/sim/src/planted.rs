@@ -27,6 +27,8 @@ pub enum PlantedBug {
     RefundOnTimer,
     /// The marker is restored with the disk, so a replica that has forgotten entries votes.
     VoteWithRestoredDisk,
+    /// A region's restore leaves no trace in its terms, so it votes in the global consensus at once.
+    VoteWithRestoredRegion,
     /// A replica reads its own state without confirming that it is current.
     StaleRead,
     /// Checkpoints omit the head of region 0, on which the other heads depend.

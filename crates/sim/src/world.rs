@@ -52,7 +52,7 @@ pub(crate) enum Event {
 }
 
 pub(crate) struct World {
-    seed: u64,
+    pub seed: u64,
     pub now_us: u64,
     pub random: Random,
     pub scenario: Scenario,

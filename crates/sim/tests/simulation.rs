@@ -105,6 +105,11 @@ fn vote_with_restored_disk_is_caught() {
 }
 
 #[test]
+fn vote_with_restored_region_is_caught() {
+    assert_caught(PlantedBug::VoteWithRestoredRegion, Property::Verifiability);
+}
+
+#[test]
 fn stale_read_is_caught() {
     assert_caught(PlantedBug::StaleRead, Property::Linearizability);
 }

@@ -16,15 +16,17 @@ use super::{Checker, Verdict, fail, require};
 
 #[derive(Default)]
 pub(super) struct Chain {
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     pub headers: Vec<BlockHeader>,
-    header_tree: Frontier,
+    pub header_tree: Frontier,
     pub books: Books,
     pub records: BTreeMap<RequestKey, Record>,
     pub seals: BTreeMap<u64, Seal>,
     /// The global entries after the last checkpoint.
     pub global_entries: Vec<GlobalEntry>,
     pub checkpoint_tree: Frontier,
+    /// `global_entries` and `checkpoint_tree` as of the last seal.
+    pub sealed_global_log: (Vec<GlobalEntry>, Frontier),
     /// The last block that had a request or a delivery.
     pub active_height: u64,
 }
@@ -204,6 +206,7 @@ impl Chain {
                 head: None,
             };
             self.seals.insert(header.height, seal);
+            self.sealed_global_log = (self.global_entries.clone(), self.checkpoint_tree.clone());
         }
     }
 }

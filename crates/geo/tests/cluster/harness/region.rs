@@ -7,9 +7,9 @@ use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut, Genesis,
-    Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer, SupplyChange,
-    Transfer, TransferId, Tree,
+    AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
+    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
+    SupplyChange, Transfer, TransferId, Tree,
 };
 
 use super::history::{History, ParcelEdit};
