@@ -124,6 +124,15 @@ impl ProvenEvents<'_> {
         Ok(())
     }
 
+    /// Returns the transfer whose event has the position, the id and the status of `outcome`.
+    pub fn find_transfer(&self, outcome: &api::Outcome<Uuid>) -> Option<&zledger_types::Transfer> {
+        let api::Position { region, height, index } = &outcome.position;
+        let event = self.events.get(&(*height, *index))?;
+        let is_proven = *region == self.genesis.get_region_name(self.region)
+            && is_status_consistent(event, outcome);
+        event.get_transfer().filter(|transfer| is_proven && transfer.id == outcome.id.into())
+    }
+
     fn is_event_of(&self, event: &Event, sent: Sent) -> bool {
         let request = match (event, sent) {
             (_, Sent::Transfer(sent)) => {

@@ -131,9 +131,7 @@ impl TransactionSummary {
             (None, Some("AG09" | "NARR")) => "PDNG",
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {
-                return Err(self.report_mismatch(
-                    "it has no receipt, which a replica of release 0.1 does not send",
-                ));
+                return Err(self.report_mismatch("it has no receipt"));
             }
         };
         let is_equal = self.status == expected;

@@ -1,13 +1,14 @@
 //! `zledger audit verify-receipt`.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use tokio::runtime::Runtime;
 use zledger_audit::{AuditError, Cluster, Failure, Finding, ReplyVerifier, SavedReply};
+use zledger_iso20022::ReportSummary;
 use zledger_types::{Genesis, ReceiptError};
 
 use super::{
@@ -23,7 +24,7 @@ const MEMBER_SETS_HINT: &str = "If the region's replicas or keys have changed, p
 
 #[derive(Args)]
 pub struct Arguments {
-    /// One or more saved replies, single or batch, or - for standard input
+    /// One or more saved replies, single or batch, or a pacs.002, or - for standard input
     file: PathBuf,
     #[command(flatten)]
     trust: TrustOptions,
@@ -143,13 +144,25 @@ fn is_signature_error(error: &AuditError) -> bool {
     }
 }
 
+/// Returns the JSON replies in the file at `path`. A pacs.002 becomes the reply to a batch.
+fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
+    let mut input = open_input(path)?;
+    if !input.fill_buf()?.starts_with(b"<") {
+        return Ok(input);
+    }
+    let mut report = Vec::new();
+    input.take(MAX_DOCUMENT_BYTES).read_to_end(&mut report)?;
+    let summary = ReportSummary::parse(&report).context("expected a pacs.002")?;
+    Ok(Box::new(io::Cursor::new(serde_json::to_vec(&summary.to_batch_reply()?)?)))
+}
+
 /// Returns the number of results.
 fn verify_file(
     arguments: &Arguments,
     mut batch: Batch,
     output: &mut impl Write,
 ) -> Result<u64, Failure> {
-    let (name, mut input) = (arguments.file.display(), open_input(&arguments.file)?);
+    let (name, mut input) = (arguments.file.display(), open_replies(&arguments.file)?);
     let (mut result_count, mut flushed_count) = (0, 0);
     for number in 1_u64.. {
         let added = batch.add_reply(&mut input, arguments.json);

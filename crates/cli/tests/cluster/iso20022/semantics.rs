@@ -133,3 +133,43 @@ async fn receiving_bank_gets_the_status_of_its_credits_only() {
         assert!(String::from_utf8_lossy(&reply).contains("<DbtrAcct><Id><Othr><Id>sg:1:1<"));
     }
 }
+
+#[tokio::test]
+async fn saved_report_verifies_only_with_its_own_statuses_and_receipts() {
+    let cluster = start_cluster(1).await;
+    let [settled, overdraft] = [10, 5000].map(|amount| Payment::new(BICS[0], BICS[1], amount));
+    let directory = cluster.get_directory();
+    let verify = "audit verify-receipt report.xml --trust-root trust-root.json";
+    let message = format_message(&[&settled, &overdraft]);
+    let mut report = String::new();
+    // The second is another transfer under the same ids, so its receipts are of the originals.
+    let resend = message.replace("<PmtId>", "<PmtId><InstrId>I-2</InstrId>");
+    for (message, count) in [
+        (settled.format_status_request(), 0),
+        (message, 2),
+        (resend, 2),
+        (settled.format_status_request(), 1),
+    ] {
+        let reply = cluster.get_client("bank-1").send_iso20022("sg", message).await.unwrap();
+        std::fs::write(directory.join("report.xml"), &reply).unwrap();
+        if count == 0 {
+            cluster.run_failing(verify).await;
+        } else {
+            assert!(
+                cluster.run_text(verify).await.contains(&format!("verified results: {count};"))
+            );
+            report = String::from_utf8(reply.to_vec()).unwrap();
+        }
+    }
+    let rejected = report.replace("ACSC", "RJCT");
+    for (forgery, expected) in [
+        (rejected.replace("<Status>settled", "<Status>rejected"), "status"),
+        (rejected, "TxSts contradicts"),
+        (report.replace("Receipts", "Other"), "receipt"),
+        (report.replace("Outcome", "Other"), "no receipt"),
+    ] {
+        std::fs::write(directory.join("report.xml"), forgery).unwrap();
+        let output = cluster.run_failing(verify).await;
+        assert!(output.contains(expected), "{output}");
+    }
+}
