@@ -27,6 +27,8 @@ use crate::{Archive, CredentialChanges, Progress, Verification};
 const CLEARANCE_FILE: &str = "clearance.json";
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
+/// Between the machine that checks a backup and one that restores it.
+const MAX_CLOCK_DIFFERENCE: SignedDuration = SignedDuration::from_mins(1);
 /// A region records a head that it has received within about a second.
 const RECORDING_DELAY: Duration = Duration::from_secs(2);
 
@@ -106,6 +108,11 @@ impl Clearance {
         ensure!(
             Timestamp::now() < expires_at,
             "the backup's check expired at {expires_at:.0}; {REMEDY}"
+        );
+        // The clock of either machine may be wrong, and would then extend the lifetime.
+        ensure!(
+            expires_at < Timestamp::now() + CLEARANCE_LIFETIME + MAX_CLOCK_DIFFERENCE,
+            "the backup's check is dated after this machine's time; correct the clocks, and {REMEDY}"
         );
         Ok(clearance)
     }

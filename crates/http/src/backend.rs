@@ -25,6 +25,11 @@ pub trait Backend: Send + Sync + 'static {
         HostStatus::default()
     }
 
+    /// Returns the region's time, which no single machine's clock decides.
+    fn get_unix_ms(&self) -> u64 {
+        self.get_status().clock.unix_ms
+    }
+
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;
 

@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::Method;
@@ -79,11 +79,15 @@ impl<B: Backend> CredentialCheck<B> {
         }
     }
 
+    /// The handshake has only checked the certificate against this machine's clock.
+    pub fn has_expired(&self) -> bool {
+        self.backend.get_unix_ms() > self.identity.expires_at_ms
+    }
+
     /// Returns once the certificate has expired or lost its validity, so that its connection can be closed.
     pub async fn wait_until_invalid(self) {
-        let expiry = SystemTime::UNIX_EPOCH + Duration::from_millis(self.identity.expires_at_ms);
         let mut was_active = false;
-        while !self.has_become_invalid(was_active) && SystemTime::now() <= expiry {
+        while !self.has_become_invalid(was_active) && !self.has_expired() {
             was_active |= self.is_active();
             tokio::time::sleep(CONNECTION_CHECK_INTERVAL).await;
         }

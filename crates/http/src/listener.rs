@@ -130,6 +130,9 @@ impl<B: Backend> Acceptor<B> {
         let identity = certificate.and_then(|certificate| (self.identify)(certificate));
         let check =
             identity.map(|identity| CredentialCheck { backend: self.backend.clone(), identity });
+        if check.as_ref().is_some_and(CredentialCheck::has_expired) {
+            return Err("the credential has expired by the region's time".into());
+        }
         // An invalid credential may connect to learn the cause, but not from its role's share.
         let share = check.as_ref().filter(|it| it.is_active()).map(|it| it.identity.principal);
         let check = check.filter(|check| !check.is_revoked());

@@ -32,6 +32,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.host.get_status(&self.service.get_administration())
     }
 
+    fn get_unix_ms(&self) -> u64 {
+        self.service.get_unix_ms()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         self.service.get_leader()
     }

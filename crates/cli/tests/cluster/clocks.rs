@@ -8,6 +8,7 @@ use zledger_client::StatementQuery;
 use zledger_client::api::{
     Clock, OutcomeStatus, Reason, StatementPage, TimeSource, TransferRequest,
 };
+use zledger_config::MAX_VALIDITY_DAYS;
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
@@ -181,6 +182,23 @@ async fn time_pauses_without_agreement_while_writes_and_elections_continue() {
     cluster.set_clock_offset(&replicas[0], 0);
     cluster.check_time("sg:1:1", "sg:1:2").await;
     cluster.cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn replica_whose_clock_is_behind_refuses_an_expired_credential() {
+    let cluster = SteppedCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::Majority).await;
+    let after_expiry_seconds = (i64::from(MAX_VALIDITY_DAYS) + 1) * 86_400;
+    for (offset_seconds, is_served) in [(0, true), (after_expiry_seconds, false), (0, true)] {
+        replicas[1..].iter().for_each(|it| cluster.set_clock_offset(it, offset_seconds));
+        wait_until(&format!("the credential is served: {is_served}"), async || {
+            let output = run_command(cluster.get_directory(), "status --timeout 2 --json").await;
+            let overview: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+            overview["regions"]["sg"][0]["clock"].is_object() == is_served
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

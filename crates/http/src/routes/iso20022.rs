@@ -13,7 +13,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use jiff::Timestamp;
 use utoipa::ToSchema;
 use zledger_api::{ProblemCode, Uuid};
 use zledger_iso20022::{
@@ -29,7 +28,7 @@ use crate::{
     access::{Operation, check_role, get_default_sender},
     decode::Query,
     error::{Error, Result},
-    render::encode_base64,
+    render::{convert_time, encode_base64},
     service::TYPICAL_ITEM_BYTES,
 };
 
@@ -73,10 +72,11 @@ pub(crate) async fn send_message<B: Backend>(
         Err(reason) => Err(reason),
     };
     let (genesis, region) = (service.renderer.genesis.clone(), service.region);
+    let time = convert_time(service.backend.get_unix_ms());
     let encode = move || {
         let receipts = answer.iter().flat_map(|(_, it)| it).map(encode_base64).collect();
         let report = StatusReport { original, transactions: answer.map(|(it, _)| it), receipts };
-        let (id, time) = (Uuid::new_v4(), Timestamp::now());
+        let id = Uuid::new_v4();
         Ok(report.encode(ReportContext { id, time, genesis: &genesis, region }))
     };
     let reply = service.run_job(item_count, encode).await?;

@@ -22,7 +22,7 @@ use crate::{
     },
     decode::{PathParameter, Query},
     error::{Error, Result},
-    render::{Renderer, append_json_line},
+    render::{Renderer, append_json_line, convert_time},
     service::Service,
 };
 
@@ -70,7 +70,7 @@ pub(crate) async fn get_account_statement<B: Backend>(
     check_role(principal, Operation::ReadActivity)?;
     let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
     let query = parameters.to_query(account)?;
-    let request_time = Timestamp::now();
+    let request_time = convert_time(service.backend.get_unix_ms());
     let create_encoder: Option<CreateEncoder> = match parameters.format {
         StatementFormat::Json => None,
         StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
