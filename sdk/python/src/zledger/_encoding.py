@@ -97,7 +97,9 @@ class Reader:
         if actual_tag != tag:
             raise InvalidReceiptError(f"the tag is {actual_tag}; expected {tag.value}")
         if version > LATEST_VERSION:
-            raise InvalidReceiptError(f"protocol version {version} needs a later release of the SDK")
+            raise InvalidReceiptError(
+                f"protocol version {version} needs a later release of the SDK"
+            )
         return version
 
     def check_end(self, stated_version: int) -> None:

@@ -9,12 +9,15 @@ from http import HTTPStatus
 import httpx
 from pydantic import ValidationError
 
+from ._process_local import ProcessLocal
 from .config import Config
 from .errors import OutcomeUnknownError, RefusedError, UnavailableError, ZledgerError
 from .models import Problem
 
 # A replica that is silent for this long is left. It doubles each time, so a slow request finishes.
 INITIAL_SILENCE_SECONDS = 2.0
+# After one such silence, a body gets the time that it takes on a link of 256 kbit/s.
+MIN_UPLOAD_BYTES_PER_SECOND = 32_000
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.5
 DEFAULT_RETRY_AFTER_SECONDS = 1
@@ -54,7 +57,7 @@ class _Region:
 
 
 class Transport:
-    """Keeps connections, and prefers each region's leader."""
+    """Keeps connections for each process, and prefers each region's leader."""
 
     def __init__(self, config: Config) -> None:
         self._regions = {
@@ -62,18 +65,20 @@ class Transport:
             for name, urls in config.regions.items()
         }
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
-        self._http = httpx.Client(
-            verify=config.create_ssl_context(), limits=limits, trust_env=False
+        context = config.create_ssl_context()
+        self._http = ProcessLocal(
+            lambda: httpx.Client(verify=context, limits=limits, trust_env=False)
         )
 
     def close(self) -> None:
-        self._http.close()
+        self._http.get_value().close()
 
     def execute_call(self, call: Call, timeout: float) -> bytes:
         """Return the body of the first successful reply within `timeout` seconds."""
         if call.region not in self._regions:
             raise ValueError(f"unknown region {call.region!r}; expected {list(self._regions)}")
-        return _Attempts(self._http, self._regions[call.region], call, timeout).run_until_final()
+        http, region = self._http.get_value(), self._regions[call.region]
+        return _Attempts(http, region, call, timeout).run_until_final()
 
 
 class _Attempts:
@@ -101,7 +106,8 @@ class _Attempts:
             response, body = self._send_request(url)
         except httpx.TransportError as error:
             if isinstance(error, httpx.TimeoutException):
-                self._silence_seconds *= 2
+                upload_seconds = len(self._call.body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
+                self._silence_seconds = 2 * self._silence_seconds + upload_seconds
             return self._record_failure(index, repr(error), may_have_applied=self._is_sent)
         if not response.is_server_error:
             self._region.report_leader(response.headers.get("zledger-leader"))

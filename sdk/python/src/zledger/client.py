@@ -2,10 +2,9 @@
 
 import copy
 import json
-import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from os import PathLike
 from typing import Self, TypeVar
@@ -14,12 +13,25 @@ from uuid import UUID
 
 from pydantic import ValidationError
 
+from ._checkpoint_file import CheckpointFile
+from ._replies import (
+    AccountRead,
+    ProofSummary,
+    TransferRead,
+    check_feed_page,
+    check_field,
+    check_reconciliation,
+    check_statement_page,
+    check_status_report,
+    get_region,
+)
 from ._transport import Call, Transport
 from .config import Config
 from .errors import (
     InvalidReplyError,
     OutcomeUnknownError,
     RefusedError,
+    UnavailableError,
     UnknownKeyError,
     ZledgerError,
 )
@@ -48,22 +60,15 @@ DEFAULT_TIMEOUT_SECONDS = 10.0
 FEED_POLL_SECONDS = 0.1
 # The longest that a replica waits for another region or for a checkpoint.
 SERVER_WAIT_SECONDS = 4
+# A retired key verifies until the client has the member set that retires it.
+MEMBER_SET_REFRESH_SECONDS = 60
+MEMBER_SET_REFRESH_TIMEOUT_SECONDS = 1
 
 Document = TypeVar("Document", bound=Reply)
 
 
-class _HighestNumber:
-    def __init__(self, value: int) -> None:
-        self.value = value
-        self._lock = threading.Lock()
-
-    def raise_to(self, value: int | None) -> None:
-        with self._lock:
-            self.value = max(self.value, value or 0)
-
-
 class Client:
-    """A thread-safe client for one credential.
+    """A client for one credential, which threads and forked processes can share.
 
     Each call retries the same request on the replicas of its region until `timeout`. A write
     returns only an outcome whose receipt is verified against the request, and is durable in
@@ -82,7 +87,12 @@ class Client:
         self._timeout = timeout
         self._trust_root = TrustRoot.load(config.trust_root)
         self._receipt_file = None if receipt_file is None else ReceiptFile(receipt_file)
-        self._min_checkpoint = _HighestNumber(min_checkpoint)
+        self._initial_min_checkpoint = min_checkpoint
+        self._checkpoint_file = CheckpointFile(
+            config.get_state_directory(), self._trust_root.ledger_id, config.get_credential_name()
+        )
+        self._next_refresh_times: dict[str, float] = {}
+        self._member_set_numbers: dict[str, int] = {}
         self._transport = Transport(config)
 
     def __enter__(self) -> Self:
@@ -105,8 +115,8 @@ class Client:
 
     @property
     def min_checkpoint(self) -> int:
-        """The highest checkpoint that a remote read returned. Pass it to the next process."""
-        return self._min_checkpoint.value
+        """The highest checkpoint that a remote read returned, in this or another process."""
+        return max(self._initial_min_checkpoint, self._checkpoint_file.read_number())
 
     def send_transfer(self, request: TransferRequest) -> Outcome:
         """Send a transfer. A resend returns its current status with its original position."""
@@ -130,8 +140,8 @@ class Client:
     def change_account(self, account: str, action: AccountAction, change_id: UUID) -> Outcome:
         """Freeze, unfreeze or close `account`. `change_id` is the idempotency key."""
         path, body = f"{_format_account_path(account)}/{action}", {"id": str(change_id)}
-        call = Call(_get_region(account), path, body=json.dumps(body).encode(), is_write=True)
-        return self._execute_write(call, action, {"id": change_id, "account": account})
+        call = Call(get_region(account), path, body=json.dumps(body).encode(), is_write=True)
+        return self._execute_write(call, action, account, {"id": change_id, "account": account})
 
     def issue_money(self, request: SupplyRequest) -> Outcome:
         """Issue money into an account, as the treasury."""
@@ -149,31 +159,52 @@ class Client:
         call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
-            return parse_status_report(body)
+            report = parse_status_report(body)
+            check_status_report(body, message)
+        return report
 
     def get_account(self, account: str, *, region: str | None = None) -> Account:
         """Read `account` linearizably, or through another `region` as of a checkpoint.
 
-        That checkpoint is never below one that this client has read before.
+        That checkpoint is never below one that was read before with this credential and
+        `Config.state_directory`.
         """
-        query = {"min_checkpoint": self.min_checkpoint or None}
-        call = Call(region or _get_region(account), _format_account_path(account), query)
+        region = region or get_region(account)
+        min_checkpoint = 0 if region == get_region(account) else self.min_checkpoint
+        read = AccountRead(account, region, min_checkpoint)
+        call = Call(
+            region, _format_account_path(account), {"min_checkpoint": min_checkpoint or None}
+        )
         try:
             reply = self._read_document(call, Account)
         except RefusedError as error:
-            self._min_checkpoint.raise_to(error.problem.checkpoint)
+            read.check_problem(error.problem)
+            self._checkpoint_file.raise_number(error.problem.checkpoint)
             raise
-        self._min_checkpoint.raise_to(reply.checkpoint)
+        read.check_account(reply)
+        self._checkpoint_file.raise_number(reply.checkpoint)
         return reply
 
-    def get_transfer(self, region: str, transfer_id: UUID, *, bank: int | None = None) -> Transfer:
-        """Read a transfer that `bank`, by default the caller, sent from or to `region`."""
-        call = Call(region, f"/v1/transfers/{transfer_id}", {"bank": bank})
+    def get_transfer(
+        self,
+        region: str,
+        transfer_id: UUID,
+        *,
+        bank: int | None = None,
+        source_region: str | None = None,
+    ) -> Transfer:
+        """Read a transfer that `bank`, by default the caller, sent from or to `region`.
+
+        `source_region` is required if the bank has used the id in several regions.
+        """
+        read = TransferRead(transfer_id, bank, source_region)
+        call = Call(region, f"/v1/transfers/{transfer_id}", read.build_query())
         deadline = time.monotonic() + self._timeout
         transfer = self._read_document(call, Transfer)
+        read.check_transfer(transfer, region)
         fields = {name: getattr(transfer, name) for name in TransferRequest.model_fields}
         events = self._verify_receipts([transfer.receipt], region, deadline)
-        events.check_result(transfer, "transfer", fields | {"id": transfer_id})
+        events.check_result(transfer, "transfer", fields)
         return transfer
 
     def fetch_proof(
@@ -182,12 +213,17 @@ class Client:
         transfer_id: UUID,
         *,
         bank: int | None = None,
+        source_region: str | None = None,
         checkpoint: int | None = None,
     ) -> bytes:
         """Return a transfer's proof as the file that `zledger audit verify-proof` reads."""
-        path, query = f"/v1/transfers/{transfer_id}/proof", {"bank": bank, "checkpoint": checkpoint}
+        read = TransferRead(transfer_id, bank, source_region)
+        query = read.build_query() | {"checkpoint": checkpoint}
+        path = f"/v1/transfers/{transfer_id}/proof"
         call = Call(region, path, query, wait_seconds=SERVER_WAIT_SECONDS)
-        return self._transport.execute_call(call, self._timeout)
+        body = self._transport.execute_call(call, self._timeout)
+        read.check_proof(_parse_document(body, ProofSummary), checkpoint)
+        return body
 
     def iterate_events(
         self,
@@ -201,9 +237,12 @@ class Client:
 
         Store each event's `cursor` together with its effect. The timeout applies to each page.
         """
+        next_sequence = None if cursor else 1
         while True:
             query = {"cursor": cursor, "bank": bank, "limit": MAX_PAGE_ITEMS}
             page = self._read_document(Call(region, "/v1/events", query), FeedPage)
+            check_feed_page(page, region, bank, next_sequence)
+            next_sequence = page.events[-1].sequence + 1 if page.events else next_sequence
             yield from page.events
             cursor = page.next_cursor
             if not page.has_more:
@@ -218,8 +257,9 @@ class Client:
         path = f"{_format_account_path(account)}/statement"
         query: dict[str, str | int | None] = {"from": _format_time(start), "to": _format_time(end)}
         while True:
-            call = Call(_get_region(account), path, query | {"limit": MAX_PAGE_ITEMS})
+            call = Call(get_region(account), path, query | {"limit": MAX_PAGE_ITEMS})
             page = self._read_document(call, StatementPage)
+            check_statement_page(page, account, start, end)
             yield page
             if page.next_cursor is None:
                 return
@@ -232,20 +272,25 @@ class Client:
         query = {"bank": bank, "wait_for_checkpoint": wait_for_checkpoint}
         wait_seconds = SERVER_WAIT_SECONDS if wait_for_checkpoint else 0
         call = Call(region, "/v1/reconciliation", query, wait_seconds=wait_seconds)
-        return self._read_document(call, Reconciliation)
+        report = self._read_document(call, Reconciliation)
+        check_reconciliation(report, region, bank)
+        return report
 
     def _read_document(self, call: Call, model: type[Document]) -> Document:
         return _parse_document(self._transport.execute_call(call, self._timeout), model)
 
     def _send_request(self, account: str, path: str, operation: str, request: Request) -> Outcome:
-        call = Call(_get_region(account), path, body=_encode_request(request), is_write=True)
-        return self._execute_write(call, operation, dict(request))
+        call = Call(get_region(account), path, body=_encode_request(request), is_write=True)
+        return self._execute_write(call, operation, dict(request)["id"], dict(request))
 
-    def _execute_write(self, call: Call, operation: str, fields: Mapping[str, object]) -> Outcome:
+    def _execute_write(
+        self, call: Call, operation: str, reply_id: object, fields: Mapping[str, object]
+    ) -> Outcome:
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
             outcome = _parse_document(body, Outcome)
+            check_field("id", outcome.id, reply_id)
             events = self._verify_receipts([outcome.receipt], call.region, deadline)
             events.check_result(outcome, operation, fields)
             self._keep_reply(body)
@@ -254,7 +299,7 @@ class Client:
     def _send_batch(
         self, accounts: Sequence[str], path: str, operation: str, requests: Sequence[Request]
     ) -> list[Outcome | FailedItem]:
-        regions = sorted(set(map(_get_region, accounts)))
+        regions = sorted(set(map(get_region, accounts)))
         if len(regions) != 1 or len(requests) > MAX_BATCH_ITEMS:
             raise ValueError(
                 f"a batch needs 1 to {MAX_BATCH_ITEMS} requests of one region; "
@@ -270,6 +315,7 @@ class Client:
                 raise InvalidReplyError(f"{len(reply.results)} results for {len(requests)} items")
             events = self._verify_receipts(reply.receipts, call.region, deadline)
             for request, result in zip(requests, reply.results, strict=True):
+                check_field("id", result.id, dict(request)["id"])
                 if isinstance(result, Outcome):
                     events.check_result(result, operation, dict(request))
             if reply.receipts:
@@ -279,18 +325,27 @@ class Client:
     def _verify_receipts(
         self, receipts: Sequence[str | None], region: str, deadline: float
     ) -> ProvenEvents:
-        """Fetch the member sets of `region` if a signature is by an unknown key."""
+        """Fetch the member sets of `region` periodically, and for an unknown key."""
+        if (now := time.monotonic()) >= self._next_refresh_times.get(region, now):
+            self._next_refresh_times[region] = now + MEMBER_SET_REFRESH_SECONDS
+            with suppress(UnavailableError, RefusedError):
+                self._fetch_member_sets(
+                    region, min(deadline - now, MEMBER_SET_REFRESH_TIMEOUT_SECONDS)
+                )
         try:
             return ProvenEvents(receipts, self._trust_root)
         except UnknownKeyError:
-            call = Call(region, "/v1/member-sets")
-            body = self._transport.execute_call(call, deadline - time.monotonic())
+            self._fetch_member_sets(region, deadline - time.monotonic())
+        return ProvenEvents(receipts, self._trust_root)
+
+    def _fetch_member_sets(self, region: str, timeout: float) -> None:
+        body = self._transport.execute_call(Call(region, "/v1/member-sets"), timeout)
         reply = _parse_document(body, MemberSets)
         # Saved first, because other threads keep receipts as soon as the keys are known.
-        if self._receipt_file:
+        if self._receipt_file and reply.number != self._member_set_numbers.get(region, 0):
             self._receipt_file.save_member_sets(region, reply.number, body)
         self._trust_root.add_member_sets(reply.sets)
-        return ProvenEvents(receipts, self._trust_root)
+        self._member_set_numbers[region] = reply.number
 
     def _keep_reply(self, body: bytes) -> None:
         if self._receipt_file:
@@ -315,10 +370,6 @@ def _parse_document(body: bytes, model: type[Document]) -> Document:
 
 def _encode_request(request: Request) -> bytes:
     return request.model_dump_json(exclude_none=True).encode()
-
-
-def _get_region(account: str) -> str:
-    return account.partition(":")[0]
 
 
 def _format_account_path(account: str) -> str:

@@ -1,6 +1,7 @@
 """How to reach a ledger."""
 
 import json
+import os
 import ssl
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -18,6 +19,11 @@ class Config:
     certificate: Path
     key: Path
     trust_root: Path
+    state_directory: Path | None = None
+    """Where `min_checkpoint` is kept. Defaults to `$ZLEDGER_STATE_DIRECTORY`, or else to
+    `client-state` next to the cluster file or, without one, next to `ca_certificate`."""
+    credential_name: str | None = None
+    """Names that state. Defaults to the name of `certificate` without its suffix."""
 
     @classmethod
     def load(cls, cluster_file: str | PathLike[str], credential: str) -> Self:
@@ -36,10 +42,24 @@ class Config:
             certificate=path.parent / document["credentials"][credential]["certificate"],
             key=path.parent / document["credentials"][credential]["key"],
             trust_root=path.parent / document["trust_root"],
+            state_directory=_locate_state_directory(path),
+            credential_name=credential,
         )
+
+    def get_state_directory(self) -> Path:
+        """Return `state_directory` or its default."""
+        return Path(self.state_directory or _locate_state_directory(Path(self.ca_certificate)))
+
+    def get_credential_name(self) -> str:
+        """Return `credential_name` or its default."""
+        return self.credential_name or Path(self.certificate).stem
 
     def create_ssl_context(self) -> ssl.SSLContext:
         """Return a context that trusts only the ledger's authority, and presents the credential."""
         context = ssl.create_default_context(cafile=self.ca_certificate)
         context.load_cert_chain(self.certificate, self.key)
         return context
+
+
+def _locate_state_directory(sibling: Path) -> Path:
+    return Path(os.environ.get("ZLEDGER_STATE_DIRECTORY") or sibling.with_name("client-state"))

@@ -17,6 +17,7 @@ from nacl.signing import VerifyKey
 from pydantic import BaseModel
 
 from ._encoding import Reader, Tag, decode_base64, encode_integer, encode_list, hash_value
+from ._process_local import ProcessLocal
 from .errors import InvalidReceiptError, UnknownKeyError
 
 SIGNATURE_BYTES = 64
@@ -91,7 +92,7 @@ class TrustRoot:
         genesis = _Genesis.model_validate_json(document)
         self.ledger_id = hash_value(Tag.GENESIS, genesis.encode_fields(), genesis.version)
         self.region_names = [region.name for region in genesis.regions]
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         # Each region's sets by number, each with the `previous` of its successor.
         self._chains: dict[str, list[tuple[_MemberSet, bytes]]] = {}
         for region in genesis.regions:
@@ -112,7 +113,7 @@ class TrustRoot:
                     Tag.MEMBER_SET, partial(self._read_member_set, reader)
                 )
                 signatures = reader.read_list(partial(Signature.decode, reader))
-            with self._lock:
+            with self._lock.get_value():
                 self._append_set(member_set, digest, signatures)
 
     def verify_signature(
