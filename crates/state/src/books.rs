@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use zledger_types::{
-    AccountAction, AccountId, AccountStatus, Amount, Currency, MAX_REGION_COUNT, Reason,
-    StatusChange, SupplyChange, Totals, Transfer,
+    AccountAction, AccountId, AccountStatus, Amount, Currency, MAX_REGION_COUNT, ProtocolVersion,
+    Reason, StatusChange, SupplyChange, Totals, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -88,9 +88,20 @@ impl Books {
         Ok(())
     }
 
-    /// Settles a transfer between two accounts of this region.
-    pub fn settle(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
+    /// Settles a transfer between two accounts of this region, by the rules of `version`.
+    pub fn settle(
+        &mut self,
+        transfer: &Transfer,
+        time_ms: u64,
+        version: ProtocolVersion,
+    ) -> Result<(), Reason> {
         let payer = self.find_open(transfer.debit_account, transfer.currency)?;
+        // Any later reason describes the payee's account, so a payer without funds must not get it.
+        if self.accounts.get(payer).available < transfer.amount.get()
+            && version >= ProtocolVersion::V2
+        {
+            return Err(Reason::InsufficientFunds);
+        }
         let payee =
             self.check_payee(self.accounts.find(transfer.credit_account), transfer, time_ms)?;
         self.debit(payer, transfer.amount)?;

@@ -183,7 +183,10 @@ impl Ledger {
             {
                 return self.hold(transfer, outbox);
             }
-            Request::Transfer(transfer) => books.settle(transfer, self.chain.get_unix_ms()),
+            Request::Transfer(transfer) => {
+                let version = self.relations.administration.protocol_version;
+                books.settle(transfer, self.chain.get_unix_ms(), version)
+            }
             Request::OpenAccount(id, _) if id.region() != self.relations.region => {
                 Err(Reason::AccountNotFound)
             }

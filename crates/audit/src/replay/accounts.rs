@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    AccountAction, AccountId, Amount, Currency, MAX_REGION_COUNT, Reason, StatusChange,
-    SupplyChange, Totals, Transfer,
+    AccountAction, AccountId, Amount, Currency, MAX_REGION_COUNT, ProtocolVersion, Reason,
+    StatusChange, SupplyChange, Totals, Transfer,
 };
 
 /// The most money of one currency that all regions together can have issued.
@@ -89,8 +89,15 @@ impl Accounts {
         Ok(())
     }
 
-    pub fn settle_transfer(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
+    pub fn settle_transfer(
+        &mut self,
+        transfer: &Transfer,
+        time_ms: u64,
+        version: ProtocolVersion,
+    ) -> Result<(), Reason> {
         self.check_open(transfer.debit_account, transfer.currency)?;
+        let has_funds = self.table[&transfer.debit_account].available >= transfer.amount.get();
+        require(has_funds || version < ProtocolVersion::V2, Reason::InsufficientFunds)?;
         self.check_payee(transfer, time_ms)?;
         self.subtract_available(transfer.debit_account, transfer.amount)?;
         self.add_available(transfer.credit_account, transfer.amount);

@@ -192,7 +192,8 @@ impl Machine {
         let accounts = &mut self.accounts;
         let result = match request {
             Request::Transfer(transfer) if transfer.credit_account.region() == self.region => {
-                accounts.settle_transfer(transfer, get_unix_ms(self.time_ms))
+                let version = self.administration.protocol_version;
+                accounts.settle_transfer(transfer, get_unix_ms(self.time_ms), version)
             }
             Request::Transfer(transfer) => return self.hold_transfer(transfer, spill),
             Request::OpenAccount(id, currency) if id.region() == self.region => {

@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_types::{
-    Account, AccountAction, AccountId, AccountStatus, Amount, Currency, Reason, StatusChange,
-    SupplyChange, Totals, Transfer,
+    Account, AccountAction, AccountId, AccountStatus, Amount, Currency, ProtocolVersion, Reason,
+    StatusChange, SupplyChange, Totals, Transfer,
 };
 
 /// One region's accounts. A method that returns a [`Reason`] has changed nothing.
@@ -103,8 +103,16 @@ impl Books {
         Ok(())
     }
 
-    pub fn settle(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
+    pub fn settle(
+        &mut self,
+        transfer: &Transfer,
+        time_ms: u64,
+        version: ProtocolVersion,
+    ) -> Result<(), Reason> {
         self.check_usable(transfer.debit_account, transfer.currency)?;
+        if version >= ProtocolVersion::V2 {
+            self.check_funds(transfer.debit_account, transfer.amount)?;
+        }
         self.check_creditable(transfer, time_ms)?;
         self.debit(transfer.debit_account, transfer.amount)?;
         self.credit(transfer, time_ms)
@@ -129,10 +137,14 @@ impl Books {
         account.available += if is_refund { transfer.amount.get() } else { 0 };
     }
 
+    fn check_funds(&self, id: AccountId, amount: Amount) -> Result<(), Reason> {
+        let payer = self.get_account(id, self.height);
+        let has_funds = payer.is_some_and(|payer| payer.available >= amount.get());
+        has_funds.then_some(()).ok_or(Reason::InsufficientFunds)
+    }
+
     fn debit(&mut self, id: AccountId, amount: Amount) -> Result<(), Reason> {
-        if self.get_account(id, self.height).is_none_or(|payer| payer.available < amount.get()) {
-            return Err(Reason::InsufficientFunds);
-        }
+        self.check_funds(id, amount)?;
         self.create_version(id).available -= amount.get();
         Ok(())
     }

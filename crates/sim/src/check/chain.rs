@@ -8,7 +8,7 @@ use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountChanges, Block, BlockHeader, Command, Currency, Event, GlobalEntry, Hash, Head, Outcome,
-    Position, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
+    Position, ProtocolVersion, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
 };
 
 use super::books::Books;
@@ -29,6 +29,8 @@ pub(super) struct Chain {
     pub sealed_global_log: (Vec<GlobalEntry>, Frontier),
     /// The last block that had a request or a delivery.
     pub active_height: u64,
+    /// The highest version that a command has activated.
+    pub activated_version: ProtocolVersion,
 }
 
 /// A request that has a key.
@@ -170,7 +172,10 @@ impl Checker {
                     outcome = Outcome::Held { sequence: channel.push(transfer, position) };
                 })
             }
-            Request::Transfer(transfer) => books.settle(transfer, events.time_ms),
+            Request::Transfer(transfer) => {
+                let version = chain.activated_version.max(self.genesis.protocol_version());
+                books.settle(transfer, events.time_ms, version)
+            }
             Request::OpenAccount(id, currency) => books.open_account(*id, *currency),
             Request::ChangeAccount(change) => books.change_account(change),
             Request::Issue(item) => books.issue(item.currency, &[(item.account, item.amount)]),

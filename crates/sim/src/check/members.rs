@@ -34,6 +34,9 @@ impl Checker {
             AdminAction::ChangeMembers(MemberChange::RotateKey(_)) => {
                 self.coverage.count(Counter::KeyRotated)
             }
+            &AdminAction::ActivateProtocolVersion(version) => {
+                self.chains[region.index()].activated_version = version;
+            }
             _ => {}
         }
         Ok(())

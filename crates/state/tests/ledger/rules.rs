@@ -29,6 +29,20 @@ fn rejected_transfer_names_its_cause_and_changes_nothing() {
 }
 
 #[test]
+fn payer_without_funds_learns_nothing_about_the_payee() {
+    let mut region = TestRegion::new(A, &[0, 0, 0, 0]);
+    let [payer, open, frozen, closed, dollars, unknown] =
+        [0, 1, 2, 3, 4, 5].map(|n| create_id(A, n));
+    region.submit(create_status_change(frozen, AccountAction::Freeze));
+    region.submit(create_status_change(closed, AccountAction::Close));
+    region.submit(Request::OpenAccount(dollars, "USD".parse().unwrap()));
+    for payee in [open, frozen, closed, dollars, unknown] {
+        let outcome = region.submit(Request::Transfer(create_transfer(payer, payee, 1)));
+        assert_eq!(outcome, Rejected(Reason::InsufficientFunds), "{payee:?}");
+    }
+}
+
+#[test]
 fn account_closes_only_when_empty_and_never_reopens() {
     let mut region = TestRegion::new(A, &[5]);
     let account = create_id(A, 0);
