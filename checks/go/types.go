@@ -132,6 +132,7 @@ type adminAction struct {
 	ResetTime               *struct{}   `version:"2"`
 
 	RecordInitialCredentials *[]initialCredential `version:"2"`
+	SetLimits                *limitChange         `version:"2"`
 }
 
 type initialCredential struct {
@@ -139,6 +140,18 @@ type initialCredential struct {
 	Principal   string
 	ExpiresAtMs uint64
 }
+
+type limitChange struct {
+	Bank   *uint16
+	Values []struct {
+		Limit limit
+		Value *uint64
+	}
+}
+
+type limit uint32
+
+func (value limit) isInRange() bool { return value < 8 }
 
 type activation struct{ Version uint8 }
 

@@ -40,6 +40,15 @@ pub enum AdminAction {
         /// The sending region. The default is each of them.
         source: Option<RegionName>,
     },
+    /// Changes limits on a bank's writes to this region. Those that it omits keep their values.
+    SetLimits {
+        /// The bank, or 0 for the treasury. The default is every bank without a value of its own.
+        #[schema(maximum = 16383)]
+        bank: Option<u16>,
+        /// By name: `writes_per_second`, `write_burst`, `peak_writes_per_second`,
+        /// `rejections_per_second`, `rejection_burst` or `max_accounts`. `null` removes a value.
+        limits: BTreeMap<String, Option<u64>>,
+    },
     /// Makes a certificate that the authority has signed valid in this region.
     IssueCredential {
         /// The SHA-256 hash of its SubjectPublicKeyInfo, in hex.
@@ -137,6 +146,9 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The limits in force, by sending region.
     pub drain_limits: BTreeMap<RegionName, DrainLimit>,
+    /// The limits on each bank's writes.
+    #[serde(default)]
+    pub limits: crate::LimitSettings,
     /// The active protocol version.
     #[serde(default = "get_first_protocol_version")]
     #[schema(maximum = 255)]

@@ -31,6 +31,12 @@ pub struct Problem {
     /// For an account of another region that was not found, the checkpoint that was read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<u64>,
+    /// For a 429 at one of the sender's limits, the limit's name, such as `write_burst`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<String>,
+    /// With `limit`, the value of `Retry-After`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_seconds: Option<u32>,
 }
 
 /// The kind of a problem. Only `outcome_unknown` and `internal_error` can follow a write that
@@ -56,7 +62,7 @@ pub enum ProblemCode {
     IdConflict,
     /// 413: the body or the item count exceeds its limit.
     TooLarge,
-    /// 429: too much work is in flight; retry after `Retry-After` seconds.
+    /// 429: too much work is in flight, or the sender has reached a limit; retry after `Retry-After` seconds.
     Overloaded,
     /// 503: the replica could not serve the request, and this attempt changed nothing.
     Unavailable,
@@ -106,6 +112,8 @@ impl Problem {
             field: None,
             value: None,
             checkpoint: None,
+            limit: None,
+            retry_after_seconds: None,
         }
     }
 

@@ -62,6 +62,11 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub certificate_expiries: BTreeMap<String, Timestamp>,
+    /// The banks' usage of their limits.
+    #[serde(default)]
+    pub limits: crate::LimitStatus,
+    /// The replica's memory, if the operating system reports it.
+    pub memory: Option<crate::Memory>,
 }
 
 impl Status {

@@ -15,6 +15,7 @@ mod documents;
 mod evidence;
 mod expectations;
 mod history;
+mod limits;
 mod load;
 mod metrics;
 mod monitor;

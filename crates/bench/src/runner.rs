@@ -28,6 +28,7 @@ use self::replicas::Replicas;
 use crate::context::{Context, Traffic};
 use crate::deployment::{ClusterLocation, Deployment};
 use crate::documents::convert_checkpoint;
+use crate::limits::RaisedLimits;
 use crate::load::LoadGenerator;
 use crate::monitor::Monitor;
 use crate::progress::Progress;
@@ -109,6 +110,7 @@ struct Runner {
     replicas: Replicas,
     drains: Drains,
     audit: Auditor,
+    limits: RaisedLimits,
     record: RunRecord,
 }
 
@@ -133,6 +135,7 @@ impl Runner {
             replicas: Replicas::default(),
             drains: Drains::default(),
             audit: Auditor::new(context)?,
+            limits: RaisedLimits::default(),
             record: RunRecord::new(&context.layout),
         })
     }
@@ -184,6 +187,9 @@ impl Runner {
         let stage = self
             .progress
             .start_stage(&format!("Opening and funding {} accounts", HumanCount(account_count)));
+        for description in self.limits.raise(&self.context, &self.auditor).await? {
+            stage.print_result(&description);
+        }
         stage.set_length(account_count);
         let heights =
             try_join_all(self.sessions.iter().map(|session| create_accounts(session, &stage)))
@@ -205,6 +211,10 @@ impl Runner {
     /// Gathers what the run has recorded, whether or not it reached its end.
     async fn build_record(mut self, result: Result<()>) -> RunRecord {
         let results = [result, self.finish_load().await, self.measure_resources().await];
+        // A scenario may end with a region that takes no command, which is no failure of the run.
+        if let Err(error) = std::mem::take(&mut self.limits).restore(&self.context).await {
+            self.progress.start_stage("Restoring the limits").print_result(&format!("{error:#}"));
+        }
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));
         self.record.report.alarms = self.monitor.list_alarms();

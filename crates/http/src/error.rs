@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use zledger_api::{Problem, ProblemCode};
-use zledger_types::{AccountIdError, ServiceError};
+use zledger_types::{AccountIdError, LimitRefusal, ServiceError};
 
 use crate::render::encode_json;
 
@@ -55,6 +55,13 @@ impl From<ServiceError> for Error {
             ServiceError::Unavailable(_) => ProblemCode::Unavailable,
             ServiceError::UnknownOutcome(_) => ProblemCode::OutcomeUnknown,
             ServiceError::Overloaded(_) => ProblemCode::Overloaded,
+            ServiceError::Limited(LimitRefusal { limit, detail, retry_after_seconds }) => {
+                return Self::from(Problem {
+                    limit: Some(limit.get_name().into()),
+                    retry_after_seconds: Some(retry_after_seconds),
+                    ..Problem::new(ProblemCode::Overloaded, detail)
+                });
+            }
             ServiceError::Stopped(_) => ProblemCode::ChannelStopped,
             ServiceError::Revoked(_) => ProblemCode::Forbidden,
             ServiceError::Unsupported(_) => ProblemCode::InvalidRequest,
@@ -74,7 +81,7 @@ impl IntoResponse for Error {
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         // A 503 has no `Retry-After`, because the client should try another replica immediately.
         if self.0.code == ProblemCode::Overloaded {
-            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            headers.insert(header::RETRY_AFTER, self.0.retry_after_seconds.unwrap_or(1).into());
         }
         response
     }

@@ -24,6 +24,7 @@ mod fair_queue;
 mod guard;
 mod handshakes;
 mod known_banks;
+mod limits;
 mod link_settings;
 mod listener;
 mod metrics;

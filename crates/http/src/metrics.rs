@@ -1,16 +1,19 @@
-//! Prometheus metrics. No label names a bank or an account, because every role can read them.
+//! Prometheus metrics. Each role gets those of the status that it may read.
 //!
 //! Every series has the labels `region` and `replica`, so that the alert rules depend on no label
 //! of the scrape configuration. Apart from the request metrics, each is a field of the status.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use axum::http::StatusCode;
 use prometheus::{
     CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
     TextEncoder, core::Collector, exponential_buckets,
 };
-use zledger_api::{Link, LinkMode, ReplicaRole, Status, TimeSource};
+use zledger_api::{LimitStatus, LimitUsage, Link, LinkMode, ReplicaRole, Status, TimeSource};
 
 pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -39,6 +42,8 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),
     ("disk_headroom_bytes", "Free disk space above the limit", |it| Some(it.storage.get_headroom_bytes() as f64)),
     ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),
+    ("memory_available_bytes", "Free or reclaimable memory of the machine or cgroup", |it| Some(it.memory?.available_bytes as f64)),
+    ("memory_low", "1 if less than a fifth and less than 1 GiB is available", |it| Some(it.memory?.is_low.into())),
     ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
     ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
     ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |it| it.storage.damage_age_ms.map(convert_ms)),
@@ -121,7 +126,12 @@ impl Metrics {
         registry.register(Box::new(self.requests.clone()))?;
         registry.register(Box::new(self.request_durations.clone()))?;
         registry.register(Box::new(self.transfer_durations.clone()))?;
-        for family in self.collect_status(status)?.into_iter().chain(self.collect_links(status)?) {
+        let families = [
+            self.collect_status(status)?,
+            self.collect_links(status)?,
+            self.collect_limits(status)?,
+        ];
+        for family in families.into_iter().flatten() {
             registry.register(family)?;
         }
         TextEncoder::new().encode_to_string(&registry.gather())
@@ -139,6 +149,30 @@ impl Metrics {
         let (name, help) =
             ("certificate_expiry_timestamp_seconds", "End of a certificate's validity");
         scalars.chain([alarms, self.build_family(name, help, ["certificate"], expiries)]).collect()
+    }
+
+    fn collect_limits(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let LimitStatus { banks, near_limit_counts, refusal_counts } = &status.limits;
+        let build_counts = |name, help, counts: &BTreeMap<String, u64>| {
+            let series = counts.iter().map(|(limit, &count)| ([limit.as_str()], count as f64));
+            self.build_family(name, help, ["limit"], series)
+        };
+        let build_usage = |name, help, get_value: fn(&LimitUsage) -> u64| {
+            let series = banks.iter().flat_map(|(bank, limits)| {
+                limits.iter().map(move |(limit, it)| ([bank.as_str(), limit], get_value(it) as f64))
+            });
+            self.build_family(name, help, ["bank", "limit"], series)
+        };
+        Ok(vec![
+            build_counts(
+                "banks_near_limit",
+                "Banks that have used 80% of a limit",
+                near_limit_counts,
+            )?,
+            build_counts("limit_refusals_total", "Requests refused at a limit", refusal_counts)?,
+            build_usage("bank_limit_used", "The used part of a bank's limit", |it| it.used)?,
+            build_usage("bank_limit_capacity", "The value of a bank's limit", |it| it.capacity)?,
+        ])
     }
 
     fn collect_links(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {

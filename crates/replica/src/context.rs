@@ -14,6 +14,7 @@ use zledger_types::{
 
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::limiter::Limiter;
 use crate::node::clock::RegionClock;
 use crate::node::{HeadVerdict, Leadership};
 use crate::peer_versions::PeerVersions;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     /// The highest height at which this replica's head matched a certified one.
     pub confirmed_height: AtomicU64,
     pub history: History,
+    pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
     pub clock: Mutex<RegionClock>,

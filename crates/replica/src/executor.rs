@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::Entry;
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
-use zledger_types::{Block, Command, Control, Outcome, RegionView};
+use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
@@ -74,6 +74,14 @@ impl Executor {
         // The outbox limit must count every acknowledged hold.
         let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
         let changes_view = block.is_sealed || concerns_gateway || has_holds;
+        // A lookup that covers the block relies on its accounts being counted.
+        let (Context { limiter, health, .. }, now) =
+            (&*self.context, self.context.read_time(ports.now()));
+        let events = (&block.requests[..], &results.outcomes[..]);
+        limiter.record_block(&self.ledger, events, get_unix_ms(header.time_ms), now);
+        if block.is_sealed {
+            limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
+        }
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.record_work(&block, ports);
         let history = &self.context.history;

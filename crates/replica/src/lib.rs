@@ -26,6 +26,7 @@ mod health;
 mod history;
 mod identity;
 mod keys;
+mod limiter;
 mod log_host;
 mod maintenance;
 mod message;

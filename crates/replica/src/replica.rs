@@ -11,6 +11,7 @@ use zledger_types::{Genesis, Signer};
 use crate::context::Context;
 use crate::history::History;
 use crate::keys::SigningKeys;
+use crate::limiter::Limiter;
 use crate::node::clock::RegionClock;
 use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
@@ -85,6 +86,7 @@ impl<P: Ports> Replica<P> {
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),
+            limiter: Arc::new(Limiter::new(&ledger)),
             history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
             genesis,
             keys: SigningKeys::new(signer.clone()),

@@ -1,5 +1,7 @@
 //! The tuning parameters of a replica. None of them affects the result of a block.
 
+use std::collections::BTreeMap;
+
 use zledger_storage::{IndexOptions, LogOptions};
 use zledger_types::LinkSettings;
 
@@ -16,6 +18,8 @@ pub struct Settings {
     pub overlap_rounds: bool,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
+    /// The provisioned bandwidth of the link to each region, by its name, where it is known.
+    pub link_bandwidths_mbit: BTreeMap<String, u32>,
     /// The number of replicas that hold mirrors of the other regions.
     pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
@@ -48,6 +52,7 @@ impl Default for Settings {
             election_timeout_ms: 300,
             overlap_rounds: false,
             link: LinkSettings::default(),
+            link_bandwidths_mbit: BTreeMap::new(),
             mirror_holder_count: 3,
             tolerated_rollbacks: 1,
             unproven_wait_ms: 10_000,

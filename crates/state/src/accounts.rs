@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zledger_types::{Account, AccountId, AccountStatus, Currency};
+use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
 use crate::index::{AccountIndex, RowIndex, prefetch_words};
 use crate::pages::{FrozenPage, Page};
@@ -85,6 +85,8 @@ pub(crate) struct Accounts {
     pages: Vec<Page>,
     index: AccountIndex,
     row_count: usize,
+    /// The number of rows of each bank, indexed by its number.
+    bank_row_counts: Vec<u64>,
     /// The height of the block in execution, with which changed rows are stamped.
     height: u64,
     sealed_height: u64,
@@ -96,7 +98,12 @@ impl Accounts {
     /// Returns the table with the rows of `pages`, all but the last of which are full.
     pub fn from_pages(sealed_height: u64, pages: Vec<Vec<Row>>) -> Self {
         let row_count = pages.iter().map(Vec::len).sum();
+        let mut bank_row_counts = vec![0; usize::from(BankId::MAX.0) + 1];
+        for run in pages.iter().flat_map(|page| page.chunk_by(|a, b| a.id.bank() == b.id.bank())) {
+            bank_row_counts[usize::from(run[0].id.bank().0)] += run.len() as u64;
+        }
         Self {
+            bank_row_counts,
             index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
             pages: pages.into_iter().map(Page::Owned).collect(),
             row_count,
@@ -165,6 +172,7 @@ impl Accounts {
         }
         self.pages[self.row_count / PAGE_SIZE].make_owned().push(row);
         self.row_count += 1;
+        self.bank_row_counts[usize::from(id.bank().0)] += 1;
         self.index.insert(self.index.hash_id(id), index);
         self.changed.push(index);
     }
@@ -179,6 +187,19 @@ impl Accounts {
     /// Shares every page. Later writes do not change the result.
     pub fn freeze(&mut self) -> FrozenAccounts {
         FrozenAccounts { pages: self.pages.iter_mut().map(Page::share).collect() }
+    }
+}
+
+impl crate::Ledger {
+    /// Returns the number of `bank`'s accounts, closed ones included.
+    pub fn get_bank_account_count(&self, bank: BankId) -> u64 {
+        self.books.accounts.bank_row_counts[usize::from(bank.0)]
+    }
+
+    /// Iterates over the banks that have accounts, with the number of those.
+    pub fn list_account_counts(&self) -> impl Iterator<Item = (BankId, u64)> {
+        let counts = self.books.accounts.bank_row_counts.iter().copied();
+        (0..).map(BankId).zip(counts).filter(|&(_, count)| count > 0)
     }
 }
 

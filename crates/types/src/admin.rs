@@ -73,6 +73,8 @@ pub enum AdminAction {
     /// Lists the credentials that were generated with a ledger of version 1, and sets
     /// [`Administration::listing_height`]. The sender must be listed afterwards.
     RecordInitialCredentials(Vec<InitialCredential>),
+    /// Changes [`Administration::bank_limits`].
+    SetLimits(crate::LimitChange),
 }
 
 impl AdminAction {
@@ -88,6 +90,7 @@ impl AdminAction {
             | Self::ChangeMembers(_)
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
             Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
+            Self::SetLimits(_) => ProtocolVersion::V2,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -115,6 +118,7 @@ impl AdminAction {
             Self::IssueCredential { .. } => "rotate_credential",
             Self::RevokeCredential(_) => "revoke_credential",
             Self::ChangeDirectory(_) => "change_directory",
+            Self::SetLimits(_) => "set_limits",
             Self::ActivateProtocolVersion(_) => "activate_protocol_version",
             Self::ResetTime => "reset_time",
             Self::RecordInitialCredentials(_) => "record_initial_credentials",
@@ -163,6 +167,8 @@ pub struct Administration {
     /// The height after which only listed credentials and replicas work: 0 unless the trust root has
     /// version 1, and then that of the first [`AdminAction::RecordInitialCredentials`].
     pub listing_height: Option<u64>,
+    /// The limits on each bank's writes that differ from the defaults.
+    pub bank_limits: crate::BankLimits,
 }
 
 /// The block in which a command is executed.
@@ -228,6 +234,7 @@ impl Administration {
                 next.time_epoch += 1;
                 next.drain_limits.clear();
             }
+            AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
                 next.drain_limits.retain(|peer, _| !sources.contains(peer));

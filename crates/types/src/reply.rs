@@ -138,6 +138,8 @@ pub struct ReplicaStatus {
     pub storage: crate::StorageStatus,
     /// The comparison of the clocks.
     pub clock: crate::ClockStatus,
+    /// The banks' usage of their limits.
+    pub limits: crate::LimitStatus,
 }
 
 /// What a replica's process knows about its certificates and sockets.
@@ -205,4 +207,7 @@ pub enum ServiceError {
     /// A read names no source region, and the sender has used the id in each of these (HTTP 400).
     #[error("the sender has used this id in {}; name one as source_region", .0.join(" and "))]
     AmbiguousId(Vec<String>),
+    /// Nothing was changed, because the sender has reached a limit (HTTP 429).
+    #[error("{}", .0.detail)]
+    Limited(crate::LimitRefusal),
 }

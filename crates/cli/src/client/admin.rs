@@ -7,6 +7,7 @@ mod administrator;
 mod bank;
 mod credential;
 mod drain;
+mod limits;
 mod link;
 mod members;
 mod show;
@@ -42,6 +43,9 @@ enum Command {
     /// Add a bank, or change its BICs and settlement accounts
     #[command(subcommand)]
     Bank(bank::Command),
+    /// Change the limits on each bank's writes, or show their usage
+    #[command(subcommand)]
+    Limits(limits::Command),
     /// Change the thresholds of the link modes
     SetLink(link::Arguments),
     /// Slow, pause or resume the crediting of transfers from other regions
@@ -71,6 +75,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         match command {
             Command::Show => show::run(&connect()?).await,
             Command::Bank(command) => bank::run(&connect()?, command).await,
+            Command::Limits(command) => limits::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,

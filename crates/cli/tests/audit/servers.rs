@@ -97,6 +97,7 @@ impl Backend for ChainBackend {
             alarms: served.alarms.clone(),
             clock: Default::default(),
             storage: StorageStatus::default(),
+            limits: Default::default(),
         }
     }
 

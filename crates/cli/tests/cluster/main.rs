@@ -26,6 +26,7 @@ mod imports;
 mod init_command;
 mod internal_ports;
 mod iso20022;
+mod limits;
 mod membership;
 mod overload;
 mod proofs;

@@ -163,6 +163,10 @@ async fn retry_storm_of_cancelled_requests_gets_429_and_applies_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_limits_each_bank_and_alternates_between_them() {
     let region = Region::start().await;
+    // At the default peak rate, the batches would wait in its schedule and never fill the queue.
+    let arguments = ["admin", "limits", "set", "--peak-writes-per-second", "1000000000"];
+    assert!(region.cluster.run_command(&arguments).status.success());
+    region.cluster.pin_client("operator", &region.leader).get_settings("sg").await.unwrap();
     region.pause_followers().await;
     // The queue holds 32 full batches, and up to 2 more are in uncommitted blocks.
     let mut floods = Vec::new();

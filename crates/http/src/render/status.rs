@@ -7,6 +7,7 @@ use zledger_types::{
 };
 
 use super::{Renderer, convert_time, encode_base64};
+use crate::limits::{render_limit_settings, render_limit_status, render_memory};
 use crate::link_settings::render_link_settings;
 
 impl Renderer {
@@ -46,6 +47,8 @@ impl Renderer {
             readable_checkpoint: status.readable_checkpoint,
             alarms,
             clock: Some(render_clock(status.clock)),
+            limits: render_limit_status(&status.limits),
+            memory: status.limits.memory.map(render_memory),
             storage: render_storage(status.storage),
             links: links.collect(),
             certificate_expiries: expiries.collect(),
@@ -63,6 +66,7 @@ impl Renderer {
             changed_height: administration.changed_height,
             link: render_link_settings(link),
             drain_limits: drain_limits.collect(),
+            limits: render_limit_settings(&administration.bank_limits),
             protocol_version: administration.protocol_version.0,
         }
     }

@@ -11,7 +11,7 @@ use axum::{
 use serde_json::json;
 use utoipa::OpenApi;
 use zledger_api::{self as api, ProblemCode};
-use zledger_types::{ClientIdentity, CredentialStatus, Principal};
+use zledger_types::{BankId, ClientIdentity, CredentialStatus, Principal};
 
 use super::Shared;
 use crate::{
@@ -47,6 +47,14 @@ fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> a
     status.mark_blocked_links();
     if !shows_transfers {
         status.withhold_amounts();
+        let own_bank = match identity.principal {
+            Principal::Bank(bank) => Some(bank),
+            Principal::Treasury => Some(BankId::TREASURY),
+            _ => None,
+        };
+        let own_bank = own_bank.filter(|_| credential_status == CredentialStatus::Active);
+        let own_number = own_bank.map(|bank| bank.to_string());
+        status.limits.banks.retain(|number, _| Some(number) == own_number.as_ref());
     }
     status
 }

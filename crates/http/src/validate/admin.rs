@@ -12,6 +12,7 @@ use zledger_types::{
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
 use crate::{
     error::{Error, Result},
+    limits::validate_limit_change,
     link_settings::validate_link_settings,
 };
 
@@ -28,6 +29,9 @@ impl Validator {
             }
             api::AdminAction::ResumeDrain { source } => {
                 AdminAction::ResumeDrain(self.parse_source(source)?)
+            }
+            api::AdminAction::SetLimits { bank, limits } => {
+                AdminAction::SetLimits(validate_limit_change(bank, limits)?)
             }
             api::AdminAction::ChangeDirectory { changes } => {
                 let validate = |change| validate_directory_change(&self.genesis, change);

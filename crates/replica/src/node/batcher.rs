@@ -4,25 +4,17 @@
 //! submissions first, then large ones, control commands, and the deliveries that the pacer allows.
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
-//!
-//! The banks share the submission queues fairly.
 
 use std::collections::VecDeque;
 
-use zledger_types::{
-    BankId, Block, Command, Control, MAX_BATCH_SIZE, Now, Position, RegionId, Request,
-};
+use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
 
 use super::admission::RecentKeys;
+use super::intake::{Intake, MAX_SMALL_WEIGHT};
 use super::pacer::Pacer;
 use super::seal_timer::{SealTimer, Unsealed};
 use super::{AssignedPositions, Submission, SubmitError};
-use crate::fair_queue::FairQueue;
 
-/// Submissions up to this weight overtake heavier ones, and their latency steers the pacer.
-const MAX_SMALL_WEIGHT: usize = 64;
-/// The capacity of each submission queue, of which one bank gets at most half.
-const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
 /// A round takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
 const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
@@ -67,12 +59,6 @@ impl<T> Queue<T> {
     }
 }
 
-struct Queued {
-    origin: Origin,
-    submission: Submission,
-    arrived_at_us: u64,
-}
-
 /// A proposed block that the leader has not executed yet.
 struct Unexecuted {
     height: u64,
@@ -87,8 +73,7 @@ pub(super) struct Batcher {
     keys: RecentKeys,
     /// The block of the last member command, which outdates the check of any other.
     member_command_height: u64,
-    small: FairQueue<BankId, Queued>,
-    large: FairQueue<BankId, Queued>,
+    intake: Intake,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
     time_ms: Option<u64>,
@@ -101,13 +86,12 @@ pub(super) struct Batcher {
 
 impl Batcher {
     /// `last_height` is the end of the log, none of which this leadership has proposed.
-    pub fn new(region: RegionId, last_height: u64, now: Now) -> Self {
+    pub fn new(region: RegionId, last_height: u64, intake: Intake, now: Now) -> Self {
         Self {
             region,
             keys: RecentKeys::new(last_height),
             member_command_height: 0,
-            small: FairQueue::new(MAX_QUEUE_WEIGHT),
-            large: FairQueue::new(MAX_QUEUE_WEIGHT),
+            intake,
             are_submissions_paused: false,
             time_ms: Some(0),
             controls: Queue::new(),
@@ -124,11 +108,7 @@ impl Batcher {
         submission: Submission,
         now: Now,
     ) -> Result<(), SubmitError> {
-        let weight = submission.requests.iter().map(Request::get_weight).sum();
-        let queue = if weight <= MAX_SMALL_WEIGHT { &mut self.small } else { &mut self.large };
-        let bank = submission.requests.first().map_or(BankId::TREASURY, Request::get_sender);
-        let queued = Queued { origin, submission, arrived_at_us: now.monotonic_us };
-        queue.push(bank, queued, weight).map_err(|_| SubmitError::Overloaded)
+        self.intake.push_submission(origin, submission, now)
     }
 
     /// While set, submissions stay queued and rounds have only commands.
@@ -156,6 +136,7 @@ impl Batcher {
 
     /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
     pub fn advance(&mut self, now: Now, executed_height: u64) {
+        self.intake.advance(executed_height);
         while let Some(block) =
             self.unexecuted.pop_front_if(|block| block.height <= executed_height)
         {
@@ -168,13 +149,16 @@ impl Batcher {
 
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
-        let has_submissions = !(self.small.is_empty() && self.large.is_empty());
-        if (has_submissions && self.can_take_submissions()) || !self.controls.items.is_empty() {
+        let mut due_time_us = self.seal_timer.get_due_time_us();
+        if self.can_take_submissions() {
+            due_time_us = due_time_us.min(self.intake.get_due_time_us());
+        }
+        if !self.controls.items.is_empty() {
             0
         } else if !self.deliveries.items.is_empty() && self.can_propose_slice() {
-            self.pacer.get_ready_time_us().min(self.seal_timer.get_due_time_us())
+            self.pacer.get_ready_time_us().min(due_time_us)
         } else {
-            self.seal_timer.get_due_time_us()
+            due_time_us
         }
     }
 
@@ -185,7 +169,7 @@ impl Batcher {
         let (small, large) = if !self.can_take_submissions() {
             Default::default()
         } else {
-            (self.small.take(small_weight), self.large.take(large_weight))
+            (self.intake.take_small(small_weight), self.intake.take_large(large_weight, now))
         };
         let has_alarm = (self.controls.items.iter())
             .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
@@ -200,7 +184,7 @@ impl Batcher {
             self.keys.raise_floor(last_height);
         }
 
-        let arrival_times_us = small.iter().map(|queued| queued.arrived_at_us).collect();
+        let arrival_times_us = small.iter().map(|part| part.arrived_at_us).collect();
         self.unexecuted.push_back(Unexecuted { height, has_slice: false, arrival_times_us });
         if has_slice {
             let arrival_times_us = Vec::new();
@@ -217,11 +201,13 @@ impl Batcher {
         let time_ms = self.time_ms.unwrap_or(0);
         let mut blocks = vec![Block { time_ms, ..Block::default() }; last + 1];
         let mut answers = Vec::with_capacity(small.len() + large.len());
-        for (submissions, index) in [(small, 0), (large, last)] {
-            for Queued { origin, submission, .. } in submissions {
-                let assigned =
-                    self.assign_positions(submission, height + index as u64, &mut blocks[index]);
-                answers.push((origin, assigned));
+        for (parts, index) in [(small, 0), (large, last)] {
+            let height = height + index as u64;
+            for part in parts {
+                let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
+                let result =
+                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
+                answers.extend(self.intake.record_result(header, height, result));
             }
         }
         self.keys.evict();

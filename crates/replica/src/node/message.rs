@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    Command, DiskAttestation, Position, ProtocolVersion, ReplicaSignature, Request,
+    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
 };
 
 use super::MembershipInput;
@@ -74,7 +74,7 @@ pub struct AssignedPositions {
 }
 
 /// The reason why a submission has no positions. Only `Unknown` may have changed anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubmitError {
     /// No leader was known by the deadline.
     NoLeader,
@@ -82,8 +82,10 @@ pub enum SubmitError {
     Overloaded,
     /// The leader cannot check all keys above `covered_height`.
     StaleLookup,
-    /// The leader changed, or did not commit by the deadline.
+    /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
+    /// The bank has reached one of its limits.
+    Limited(LimitRefusal),
 }
 
 /// A message between the nodes of one region.
@@ -117,6 +119,7 @@ impl NodeMessage {
             Self::Forward { submission, .. } => {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
             }
+            Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::Clock(_) => ProtocolVersion::V2,
         }

@@ -9,9 +9,12 @@ mod disk;
 mod dispatch;
 mod fanout;
 mod handover;
+mod intake;
 mod membership;
 mod message;
+mod openings;
 mod pacer;
+mod peak_schedule;
 mod pending;
 mod proposal;
 mod reads;
@@ -32,6 +35,7 @@ use self::batcher::{Answer, Batcher};
 use self::block_time::ClockState;
 use self::disk::DiskState;
 use self::fanout::Fanout;
+use self::intake::Intake;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
@@ -140,7 +144,12 @@ impl Node {
     }
 
     fn send_answer(&mut self, ((replica, submission_id), answer): Answer, ports: &impl Ports) {
+        let is_limited = matches!(answer, Err(SubmitError::Limited(_)));
         self.send_message(replica, NodeMessage::Answer(submission_id, answer), ports);
+        // A replica of protocol version 1 gets only this second answer, and any other ignores it.
+        if is_limited {
+            self.send_answer(((replica, submission_id), Err(SubmitError::Overloaded)), ports);
+        }
     }
 
     fn tick(&mut self, now: Now) {
@@ -172,11 +181,21 @@ impl Node {
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
-            (leadership, Batcher::new(self.context.region(), leadership.start_height, ports.now()))
+            (leadership, self.create_batcher(leadership.start_height, ports.now()))
         });
         ports.send(GatewayInput::Leadership(leadership));
         ports.send(MirrorInput::Leader { leader: status.leader, term: status.term, leadership });
         status
+    }
+
+    fn create_batcher(&self, last_height: u64, now: Now) -> Batcher {
+        let Context { genesis, settings, limiter, .. } = &*self.context;
+        let bandwidths_mbit = genesis
+            .regions()
+            .iter()
+            .map(|region| settings.link_bandwidths_mbit.get(&region.name).copied().unwrap_or(0));
+        let intake = Intake::new(limiter.clone(), last_height, bandwidths_mbit.collect());
+        Batcher::new(self.context.region(), last_height, intake, now)
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {

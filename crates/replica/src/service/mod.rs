@@ -8,6 +8,7 @@ mod admin;
 mod attestation;
 mod audit;
 mod backup;
+mod limits;
 mod members;
 mod proofs;
 mod reads;

@@ -58,6 +58,7 @@ impl<P: Ports> Service<P> {
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             storage: context.health.get_status(now.monotonic_ms()),
+            limits: context.limiter.get_status(now),
             links: self.list_links(&view, head.as_ref(), clock.unix_ms),
             clock,
             alarms: alarms.collect(),

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, BankId, CredentialId, LATEST_HEIGHT, Position, ReceiptMode, RegionId, Request,
-    RequestResult, ServiceError, Signer,
+    Acknowledgement, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position, ReceiptMode,
+    RegionId, Request, RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
@@ -53,6 +53,7 @@ impl<P: Ports> Service<P> {
         result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
+            | ServiceError::Limited(LimitRefusal { detail: cause, .. })
             | ServiceError::Stopped(cause)
             | ServiceError::Revoked(cause)
                 if may_be_recorded =>
@@ -89,6 +90,7 @@ impl<P: Ports> Service<P> {
             self.check_own_history(&submission.requests)?;
             self.check_disk_limit(&submission.requests)?;
             self.check_channels(bank, &submission.requests)?;
+            self.check_limits(bank, &submission.requests).await?;
             let result = if submission.requests.is_empty() {
                 // The status of a resent transfer must be current, like any other read.
                 self.read_state(deadline_us, |_| Ok(Vec::new())).await?
@@ -112,6 +114,7 @@ impl<P: Ports> Service<P> {
                         "this sender's share of the leader's queue is full".to_owned(),
                     ));
                 }
+                Err(SubmitError::Limited(refusal)) => return Err(self.report_refusal(refusal)),
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {

@@ -29,5 +29,9 @@ fn list_settings(settings: &Settings) -> Result<Vec<(String, String)>> {
     let limits = (settings.drain_limits.iter())
         .map(|(source, limit)| (format!("drain from {source}"), limit.to_string()));
     let version = ("protocol_version".to_owned(), settings.protocol_version.to_string());
-    Ok(thresholds.chain(limits).chain([version]).collect())
+    Ok(thresholds
+        .chain(limits)
+        .chain(super::limits::list_settings(&settings.limits))
+        .chain([version])
+        .collect())
 }

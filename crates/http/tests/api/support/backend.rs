@@ -148,6 +148,7 @@ impl Backend for MemoryBackend {
             checkpoint_age_ms: Some(1500),
             has_background_work: false,
             storage: Default::default(),
+            limits: Default::default(),
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
             links: vec![link],

@@ -7,10 +7,16 @@ use zledger_types::{
 };
 
 use super::*;
+use crate::limiter::tests::TestLedger;
 
 const NOW: Now = Now { monotonic_us: 0, unix_ms: 0 };
 const LAST_HEIGHT: u64 = 9;
 const LARGE_COUNT: u8 = MAX_SMALL_WEIGHT as u8 + 1;
+
+fn create_batcher() -> Batcher {
+    let intake = Intake::new(TestLedger::new().limiter, LAST_HEIGHT, Vec::new());
+    Batcher::new(RegionId(0), LAST_HEIGHT, intake, NOW)
+}
 
 fn create_request(id: u8, action: AdminAction) -> Request {
     let (id, operator) = (TransferId([id; 16]), CredentialId::default());
@@ -25,7 +31,7 @@ fn create_requests(ids: Range<u8>) -> Vec<Request> {
 fn build_round(
     submissions: [Vec<Request>; 2],
 ) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
-    let mut batcher = Batcher::new(RegionId(0), LAST_HEIGHT, NOW);
+    let mut batcher = create_batcher();
     for (requests, submission_id) in submissions.into_iter().zip(0..) {
         let submission = Submission { covered_height: LAST_HEIGHT, requests };
         batcher.push_submission((0, submission_id), submission, NOW).unwrap();
@@ -69,7 +75,7 @@ fn member_command_refuses_another_that_was_checked_before_it() {
 
 #[test]
 fn alarm_refuses_the_submissions_that_were_checked_before_it() {
-    let mut batcher = Batcher::new(RegionId(0), LAST_HEIGHT, NOW);
+    let mut batcher = create_batcher();
     let (region, kind) = (RegionId(0), AlarmKind::Rollback);
     let alarm = Alarm { region, kind, evidence: Vec::new(), proof: None };
     batcher.push_command(Command::Control(Control::RaiseAlarm(alarm.into())));
