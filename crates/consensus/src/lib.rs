@@ -35,7 +35,7 @@ pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinC
 pub use configuration::{Configuration, MemberMask};
 pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};
-pub use message::{Message, Urgency};
+pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, Tally, Trust};
 pub use rejoin::{Marker, RejoinWait};

@@ -101,6 +101,28 @@ pub enum Urgency {
     Always,
 }
 
+/// What a [`Message`] contributes to a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' documentation describes the fields")]
+pub enum Promise {
+    /// A vote or pre-vote in `term`, for one incarnation of the recipient.
+    Vote { term: u64, is_pre_vote: bool, candidate_incarnation: u64 },
+    /// The sender has the log of the leader of `term` up to `index`.
+    Entries { term: u64, index: u64 },
+}
+
+impl Promise {
+    /// Returns what both `self` and `other` promise.
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::Entries { term, index }, Self::Entries { term: other_term, index: other }) => {
+                (term == other_term).then_some(Self::Entries { term, index: index.min(other) })
+            }
+            _ => (self == other).then_some(self),
+        }
+    }
+}
+
 impl Message {
     /// Tells a caller that batches messages which ones it can delay.
     pub fn get_urgency(&self) -> Urgency {
@@ -119,12 +141,24 @@ impl Message {
         }
     }
 
-    /// Returns what a member that must not count toward a quorum sends instead, if anything. It asks
-    /// for no vote and grants none, and acknowledges only entries up to its `commit_index`.
-    pub fn remove_promises(mut self, commit_index: u64) -> Option<Self> {
+    /// Returns what the message contributes to a quorum, if anything.
+    pub fn get_promise(&self) -> Option<Promise> {
+        let term = self.term;
+        match self.body {
+            Body::VoteReply { is_pre_vote, is_granted: true, candidate_incarnation } => {
+                Some(Promise::Vote { term, is_pre_vote, candidate_incarnation })
+            }
+            Body::AppendAccepted { index } => Some(Promise::Entries { term, index }),
+            _ => None,
+        }
+    }
+
+    /// Returns the message without a granted vote, and without the acknowledgement of any entry
+    /// above `max_index`, or `None` if nothing remains.
+    pub fn remove_promise(mut self, max_index: u64) -> Option<Self> {
         match &mut self.body {
-            Body::VoteRequest { .. } | Body::VoteReply { is_granted: true, .. } => return None,
-            Body::AppendAccepted { index } => *index = commit_index.min(*index),
+            Body::VoteReply { is_granted: true, .. } => return None,
+            Body::AppendAccepted { index } => *index = max_index.min(*index),
             _ => {}
         }
         Some(self)

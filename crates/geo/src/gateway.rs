@@ -301,7 +301,10 @@ impl<S: GatewayStore> Gateway<S> {
         match content {
             _ if self.heads.alarms.is_stopped(from) => {}
             Content::Consensus(summary, message) => {
-                self.global.handle_message(from, summary, message);
+                self.global.handle_message(from, summary, message, false);
+            }
+            Content::ProvisionalPromise(summary, message) => {
+                self.global.handle_message(from, summary, message, true);
             }
             Content::Application(payload) => {
                 self.outputs.push(GatewayOutput::Routed { from, payload });

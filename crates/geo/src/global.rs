@@ -14,6 +14,7 @@
 mod divergence;
 mod log;
 mod time;
+mod unanimity;
 
 use std::collections::VecDeque;
 use std::io;
@@ -29,6 +30,7 @@ use zledger_types::{
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
 use self::time::compute_checkpoint_time;
+use self::unanimity::UnanimityGate;
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
 use crate::message::{Content, LogSummary};
@@ -80,7 +82,9 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     commit_index: u64,
     /// The base that the log is being filled up to. Meanwhile `consensus` is obsolete and idle.
     pending_base: Option<GlobalBase>,
-    inbox: VecDeque<(RegionId, LogSummary, Message)>,
+    unanimity: UnanimityGate,
+    /// The arguments of [`Self::handle_message`].
+    inbox: VecDeque<(RegionId, LogSummary, Message, bool)>,
     /// Whether each region was reachable at the last poll.
     reachability: Vec<bool>,
     next_tick_ms: u64,
@@ -130,6 +134,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             initial_write_count: write_count,
             commit_index,
             pending_base: (commit_index < base.number).then_some(base),
+            unanimity: UnanimityGate::default(),
             inbox: VecDeque::new(),
             reachability,
             next_tick_ms: 0,
@@ -145,9 +150,15 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
-    pub fn handle_message(&mut self, from: RegionId, summary: LogSummary, message: Message) {
+    pub fn handle_message(
+        &mut self,
+        from: RegionId,
+        summary: LogSummary,
+        message: Message,
+        is_provisional: bool,
+    ) {
         if self.inbox.len() < MAX_INBOX_LENGTH {
-            self.inbox.push_back((from, summary, message));
+            self.inbox.push_back((from, summary, message, is_provisional));
         }
     }
 
@@ -167,13 +178,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         router: &Router,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        self.process_inbox(cut, heads, outputs)?;
-        if let Some(base) = self.pending_base {
-            return self.fill_log(base, outputs);
-        }
         let must_abstain = self.must_abstain(heads);
         if std::mem::replace(&mut self.is_abstaining, must_abstain) != must_abstain {
             tracing::info!(must_abstain, "the restored region's part in the global vote changed");
+        }
+        self.process_inbox(cut, heads, outputs)?;
+        if let Some(base) = self.pending_base {
+            return self.fill_log(base, outputs);
         }
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
@@ -190,10 +201,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         Ok(())
     }
 
-    /// Returns whether this region must not count toward any majority.
+    /// Returns whether this region counts only in a [unanimous](unanimity) quorum.
     ///
-    /// That lasts from a restore until a checkpoint has a head from after it. The others committed
-    /// that entry without this region, and later than all that it forgot. So its log again has every
+    /// That lasts from a restore until a checkpoint has a head from after it. A majority of the
+    /// others stored that entry, later than all that this region forgot. So its log again has every
     /// entry that it acknowledged, and a candidate with a forgotten vote can no longer win.
     ///
     /// If the other regions that are not stopped are no majority, every majority includes all of
@@ -201,10 +212,38 @@ impl<S: GatewayStore> GlobalMember<S> {
     fn must_abstain(&self, heads: &HeadReceiver) -> bool {
         let view = self.log.get_view();
         let checkpoint = view.global.latest_checkpoint.as_ref();
-        let regions = (0..view.peers.len() as u8).map(RegionId);
-        let others = regions.filter(|&it| it != self.region && !heads.alarms.is_stopped(it));
         checkpoint.map_or(0, |it| it.cut.get_height(self.region)) < self.restore_height
-            && 2 * others.count() > view.peers.len()
+            && 2 * self.list_other_regions(heads).len() > view.peers.len()
+    }
+
+    /// Omits the stopped regions.
+    fn list_other_regions(&self, heads: &HeadReceiver) -> Vec<RegionId> {
+        let regions = (0..self.reachability.len() as u8).map(RegionId);
+        regions.filter(|&it| it != self.region && !heads.alarms.is_stopped(it)).collect()
+    }
+
+    /// An abstaining region withholds every promise, because consensus would add its own to it.
+    fn deliver_message(
+        &mut self,
+        from: RegionId,
+        message: Message,
+        is_provisional: bool,
+        heads: &HeadReceiver,
+    ) {
+        let is_withheld = is_provisional || self.is_abstaining;
+        self.unanimity.record_message(from, &message, is_withheld);
+        let (has_promise, commit_index) =
+            (message.get_promise().is_some(), self.consensus.get_status().commit_index);
+        let message =
+            if is_withheld { message.remove_promise(commit_index) } else { Some(message) };
+        message.into_iter().for_each(|message| self.consensus.handle_message(from.0, message));
+        if has_promise {
+            for (region, message) in
+                self.unanimity.release_messages(&self.list_other_regions(heads))
+            {
+                self.consensus.handle_message(region.0, message);
+            }
+        }
     }
 
     fn process_inbox(
@@ -216,7 +255,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         let mut entry_count = 0;
         while entry_count < MAX_ENTRIES_PER_POLL
             && self.pending_base.is_none()
-            && let Some((from, summary, message)) = self.inbox.pop_front()
+            && let Some((from, summary, message, is_provisional)) = self.inbox.pop_front()
         {
             entry_count += message.get_entries().len();
             let admission = self.admit_entries(message.get_entries(), heads);
@@ -226,7 +265,7 @@ impl<S: GatewayStore> GlobalMember<S> {
                 let (view, term) = (self.log.get_view(), self.consensus.get_status().term);
                 match summary.compare_log(&view.global, term, &self.log.store)? {
                     Relation::Compatible if admission.is_ok() => {
-                        self.consensus.handle_message(from.0, message);
+                        self.deliver_message(from, message, is_provisional, heads);
                     }
                     Relation::Outdated => {}
                     // Without an alarm, the sender may be the faulty region itself.
@@ -359,14 +398,17 @@ impl<S: GatewayStore> GlobalMember<S> {
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
             let status = self.consensus.get_status();
-            let message = match self.is_abstaining {
-                true => message.remove_promises(status.commit_index),
-                false => Some(message),
-            };
-            let Some(message) = message else { continue };
             let summary = LogSummary::new(&self.log.get_view().global, &status);
-            let content = Content::Consensus(summary, message);
-            router.send(RegionId(member), Lane::Control, content, outputs);
+            let mut send = |content| router.send(RegionId(member), Lane::Control, content, outputs);
+            if !self.is_abstaining || message.get_promise().is_none() {
+                send(Content::Consensus(summary, message));
+                continue;
+            }
+            // A leader at version 1 gets only this one, which lets it send the committed entries.
+            if let Some(message) = message.clone().remove_promise(status.commit_index) {
+                send(Content::Consensus(summary.clone(), message));
+            }
+            send(Content::ProvisionalPromise(summary, message));
         }
         if let Some(batch) = output.write {
             outputs.propose_control(convert_write(&batch));

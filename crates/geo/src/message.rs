@@ -59,10 +59,9 @@ impl Format for Message {
         match self {
             // The recipient would take a parcel that it cannot decode for an invalid head.
             Self::Range(range) => range.get_version(),
-            // A routed payload has its own version, and a destination drops one that it cannot decode.
-            Self::Relayed(_)
-            | Self::Direct(_)
-            | Self::Status(_)
+            Self::Direct(content) => content.get_version(),
+            Self::Relayed(signed) => signed.envelope.get_version(),
+            Self::Status(_)
             | Self::Head(_)
             | Self::Consistency(_)
             | Self::Alarm(_)
@@ -214,6 +213,19 @@ pub(crate) struct LogSummary {
 pub(crate) enum Content {
     Consensus(LogSummary, zledger_consensus::Message),
     Application(Bytes),
+    /// A restored region's vote or acknowledgement, which counts only in a unanimous quorum.
+    ProvisionalPromise(LogSummary, zledger_consensus::Message),
+}
+
+impl Content {
+    /// An application's payload has its own version, and a destination drops one that it cannot
+    /// decode.
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Consensus(..) | Self::Application(_) => ProtocolVersion::V1,
+            Self::ProvisionalPromise(..) => ProtocolVersion::V2,
+        }
+    }
 }
 
 /// What the origin of a relayed message signs.
@@ -227,6 +239,10 @@ pub(crate) struct Envelope {
 
 impl Format for Envelope {
     const TAG: Tag = Tag::RelayedEnvelope;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.content.get_version()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ fn region_that_does_not_know_of_its_restore_splits_the_checkpoints() {
 }
 
 #[test]
-fn restored_region_votes_only_after_the_others_have_committed_without_it() {
+fn restored_region_completes_a_majority_only_after_the_others_have_committed() {
     for (seed, delay_ms) in list_cases() {
         let mut cluster = restore_between_partitions(seed, delay_ms, true);
         // Region 0 relays, and its new leader must abstain too.
@@ -90,6 +90,38 @@ fn checkpoints_resume_after_a_restore_with_any_region_count() {
         restore_to_known_height(&mut cluster, true);
         cluster.network.heal_links();
         cluster.wait_for_covering_checkpoint(20_000);
+    }
+}
+
+#[test]
+fn checkpoints_resume_only_with_all_regions_after_several_restores() {
+    for (restored_count, lagging) in [(2, 0), (2, 1), (2, 2), (3, 0), (3, 2)] {
+        let mut cluster = Cluster::start();
+        cluster.step_ms = 20;
+        cluster.network.isolate_region(lagging);
+        cluster.run_for(8000);
+        cluster.network.cut_links(|_, _| true);
+        cluster.run_for(4000);
+        let now = cluster.get_now();
+        for (index, region) in cluster.regions.iter_mut().enumerate().take(restored_count) {
+            region.config.restore_height = region.view.height + 1;
+            region.restore_backup(region.view.height, now);
+            cluster.network.close_sessions(index, now.monotonic_ms());
+        }
+        let list_numbers = |it: &Cluster| [0, 1, 2].map(|region| it.get_checkpoint_number(region));
+        let numbers = list_numbers(&cluster);
+        for absent in 0..3 {
+            cluster.network.isolate_region(absent);
+            cluster.run_for(10_000);
+            assert_eq!(list_numbers(&cluster), numbers, "without region {absent}");
+            cluster.network.cut_links(|_, _| true);
+            cluster.run_for(4000);
+        }
+        cluster.network.heal_links();
+        cluster.wait_for_covering_checkpoint(20_000);
+        cluster.network.isolate_region(2);
+        let number = cluster.get_checkpoint_number(0);
+        cluster.run_until(20_000, |cluster| cluster.get_checkpoint_number(0) > number + 3);
     }
 }
 

@@ -71,6 +71,8 @@ struct Gateway {
     pending_reply: Option<(u8, Role)>,
     /// Per region: whether it voted for this candidate, or acknowledged this leader's log.
     replies: [bool; REGION_COUNT],
+    /// Whether the reply of region `RESTORED` is from its abstention, and so needs all the others.
+    is_reply_provisional: bool,
     commit_index: u8,
 }
 
@@ -123,6 +125,7 @@ impl Gateway {
 
     fn set_role(&mut self, role: Role) {
         (self.role, self.pending_reply, self.replies) = (role, None, Default::default());
+        self.is_reply_provisional = false;
     }
 
     fn is_synced(&self) -> bool {
@@ -138,7 +141,7 @@ impl State {
 }
 
 impl Group {
-    /// Returns whether `gateway` withholds its part in a campaign, or else in a leader's commit.
+    /// Returns whether `gateway` counts only in a unanimous election, or else commit.
     fn is_abstaining(&self, state: &State, gateway: usize, role: Role) -> bool {
         let is_omitted = matches!(
             (self.variant, role),
@@ -177,13 +180,12 @@ impl Group {
                 (gateway.role == Role::Leader && state.is_restored && !is_new).then_some(())?;
                 gateway.current.log.push((gateway.current.term, index as u8, true));
                 // The replies are for the whole log, so those for the shorter one are void.
-                gateway.replies = Default::default();
+                gateway.set_role(Role::Leader);
                 for follower in &mut state.gateways {
                     follower.pending_reply.take_if(|reply| *reply == (index as u8, Role::Leader));
                 }
             }
             Action::Campaign(index) => {
-                (!self.is_abstaining(state, index, Role::Candidate)).then_some(())?;
                 let gateway = &mut state.gateways[index];
                 let max_term = self.max_terms[usize::from(gateway.region)];
                 (gateway.role != Role::Leader && gateway.current.term < max_term).then_some(())?;
@@ -254,10 +256,7 @@ impl Group {
 
     fn send_reply(&self, state: &mut State, index: usize) -> Option<()> {
         let (to, role) = state.gateways[index].pending_reply.take()?;
-        // An abstaining region acknowledges only committed entries, which changes nothing here.
-        if self.is_abstaining(state, index, role) {
-            return Some(());
-        }
+        let is_provisional = self.is_abstaining(state, index, role);
         let [sender, recipient] = state.gateways.get_disjoint_mut([index, to.into()]).ok()?;
         let is_early = matches!(
             (self.variant, role),
@@ -265,15 +264,24 @@ impl Group {
         );
         (sender.is_synced() || is_early).then_some(())?;
         if (recipient.role, recipient.current.term) == (role, sender.current.term) {
-            recipient.replies[usize::from(sender.region)] = true;
+            let has_reply =
+                std::mem::replace(&mut recipient.replies[usize::from(sender.region)], true);
+            if usize::from(sender.region) == RESTORED {
+                recipient.is_reply_provisional =
+                    is_provisional && (!has_reply || recipient.is_reply_provisional);
+            }
         }
         Some(())
     }
 
     fn count_replies(&self, state: &mut State, index: usize) -> Option<()> {
+        let is_abstaining = self.is_abstaining(state, index, state.gateways[index].role);
         let gateway = &mut state.gateways[index];
+        let reply_count = gateway.replies.iter().filter(|it| **it).count();
+        let is_withheld = is_abstaining || gateway.is_reply_provisional;
+        (!is_withheld || reply_count == REGION_COUNT - 1).then_some(())?;
         let has_own = gateway.is_synced() || self.variant == Variant::EarlySelfCount;
-        let count = gateway.replies.iter().filter(|it| **it).count() + usize::from(has_own);
+        let count = reply_count + usize::from(has_own);
         (2 * count > REGION_COUNT).then_some(())?;
         if gateway.role == Role::Candidate {
             gateway.set_role(Role::Leader);
