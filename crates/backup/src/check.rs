@@ -211,7 +211,8 @@ impl CheckOptions {
         if is_rollback {
             message += "\nExtend the backup from a surviving disk with `zledger backup create \
                         --from-disk`. With --accept-rollback, acknowledged transfers are lost, and \
-                        the other regions raise an alarm that stops this region's channels";
+                        the other regions raise an alarm that stops this region's channels and \
+                        writes";
         }
         ensure!(message.is_empty(), message);
         Ok(())

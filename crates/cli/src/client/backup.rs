@@ -62,7 +62,8 @@ enum Command {
         #[arg(long = "skip-region", value_name = "NAME")]
         skipped_regions: Vec<String>,
         /// Go on although another region has seen more, or a data directory has more. This loses
-        /// acknowledged transfers. In the first case, an alarm stops the region's channels
+        /// acknowledged transfers. In the first case, an alarm stops the region's channels and
+        /// its writes
         #[arg(long)]
         accept_rollback: bool,
     },

@@ -30,7 +30,6 @@ impl<P: Ports> Service<P> {
         let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
-            self.check_versions(&requests).await?;
             self.get_signer(LATEST_HEIGHT)?;
             let positions = self
                 .record_requests(
@@ -55,6 +54,7 @@ impl<P: Ports> Service<P> {
             | ServiceError::Overloaded(cause)
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
             | ServiceError::Stopped(cause)
+            | ServiceError::Unsupported(cause)
             | ServiceError::Revoked(cause)
                 if may_be_recorded =>
             {
@@ -86,6 +86,7 @@ impl<P: Ports> Service<P> {
             let Some((known, submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
+            self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
             self.check_own_history(&submission.requests)?;
             self.check_disk_limit(&submission.requests)?;
