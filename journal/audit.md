@@ -41,6 +41,12 @@ differing from the signed one.
   Channels now come first and name the source.
 - A first version had its own route for alarms, and tried to turn a peer's failed proof into evidence.
   It was removed when alarms became verifiable and appeared in the status.
+- For differing checkpoints, `watch` named the region that disagreed with the most others. After a double
+  vote that is the honest one. No rule can name the cause from two trees, so the finding now names none.
+  Neither does a checkpoint's head with retired keys, nor an alarm whose member sets are unavailable.
+- Signatures were checked before the other regions' member sets had arrived, and `replay` checked its
+  statements only with the sets in the unsigned manifest. Both accepted a retired key at any height, and
+  now verify again at the end. Offline, a verifier cannot know of a later set, so it says which it used.
 - A quarantined replica signs nothing, which looked like mere unavailability. Alarms are now read from
   every replica whether or not it signs.
 

@@ -31,8 +31,46 @@ The check alone was not enough. In an outage, or with one region, a backup of an
 transfers, with no consent to that loss. The restore now compares the host's own log with the backup. The
 check cannot, because it runs on a client that sees no disk.
 
-A restored region skips 2^24 terms. Otherwise its new entries could have the height and term of lost
-ones, and both Raft and an incremental backup would take them to be the same.
+A restored region skips terms. Otherwise its new entries could have the height and term of lost
+ones, and both Raft and an incremental backup would take them to be the same. The first version added a
+constant, so two restores from one backup shared their terms. The time of the check is now added too.
+
+## A forgotten global vote
+
+A backup that covers every head passes the check, and can still lack the blocks after the last seal, which
+may store a global vote or entry. On 0.1.0, sg was restored, elected a leader with the lagging va, and
+checkpoint 10 got two roots. fra stayed at 10 while the others reached 110, with no alarm.
+
+| Option | Verdict |
+|---|---|
+| Fail the check if a peer has a later global entry | An online backup then almost never passes |
+| Copy the peers' terms and entries into the backup at the check | Checkpoints would resume with one link. But a gateway can hold the lost region's acknowledgement of an entry that it has not stored yet, which no read sees. Safety would rest on a delay |
+| Mark the member as `Behind`, as in a region | A global leader of 0.1.0 then appends a rejoin entry, and panics on its context |
+| **Abstain until a checkpoint has a head from after the restore** | Chosen. That head is the nonce of a rejoin entry, so it needs no new entry or replicated state, and works at protocol version 1 |
+
+The restore appends one entry in the next multiple of 2^44 terms, and each new gateway finds it by a binary
+search. While it abstains, the region acknowledges only committed entries, which lets it catch up.
+
+The first version sent no vote at all. That stops checkpoints for good once two of three regions are
+restored, which no test had; it was found by listing what a disaster drill does. A restored region's
+promises now count when every other region has made the same one. They travel in a version 2 message, and
+a restored candidate or leader applies the rule to what it receives. With two regions, every quorum is
+unanimous anyway.
+
+The cost: with the restored region and only one other, checkpoints wait. Transfers do not.
+
+The simulator's planted bug, which hides the restore, gave two values for one checkpoint in 6 of 60 seeds
+of 3 x 7 that have a restore.
+
+## What else a restore forgets
+
+| Lost | Handling |
+|---|---|
+| Revocations | The restore's entry repeats those of the other regions. A list to replay by hand left a revoked key working until someone did |
+| Recorded credentials | Repeated too. Otherwise a rotated operator would lose both keys |
+| A head that is only in a peer's global log | The global leader proposes its own head before the others record it. The check missed it, and so did a peer's next gateway. Both read the global log now |
+| A member set | The check compares the sets, since a peer can have one without a later head |
+| Local transfers, freezes and other settings | No other region has them. Receipts and the operator's records do |
 
 ## Effect on local latency
 

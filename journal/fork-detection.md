@@ -105,9 +105,26 @@ the others dropped those heads as uncertified, and only stopped hearing from it.
 | **Such a head that also contradicts a known one** | Chosen. It takes a majority's signatures on false content, with which that set could already sign a low head with a late time |
 
 Two cases have no such pair: the peers have the set but no head of the lost blocks, or the replicas have
-erased the old keys and sign nothing. There the region accuses itself, once its committed chain has
-passed the set's height without it. A lower chain proves nothing, since a deposed leader has one too.
-That alarm ends its sessions, so it waits 10 s for the peers to find portable evidence first.
+erased the old keys and sign nothing. There the region accuses itself.
+
+0.1.0 waited until its chain had passed the set's height, since a deposed leader has a lower chain too. An
+idle chain grows by four blocks a second, so a rollback of 600 transfers raised no alarm in 60 s. The
+proposal itself tells the two cases apart: a deposed leader cannot commit it. The gateway now proposes the
+alarm 2 s after it sees the set, and acts on it once it is committed. The delay lets the peers find
+portable evidence first. With 7 rotated keys, all three regions had the alarm 4.4 s after the restart.
+
+A rollback of the clocks together with the disks gives heads that look like a deposed leader's. Echoing
+the region's highest head, which was rejected above, does find that. It is sent only while a session is
+unverified.
+
+The peers adopt such an alarm from a signed admission. The TLS session alone was not enough, because the
+holder of the authority's key could then stop a region. An admission is not stored as evidence: "signed by
+the latest set" changes with time, and every verifier would need a new format.
+
+A removed replica that leads a rolled-back region got no session, and its region accepted a double spend.
+Waiting for another leader has no bound. It now gets a session that carries statuses, member sets and
+alarms, and in which its heads are checked. That session never displaces a member's, and its end aborts no
+other attempt, so a removed host cannot disturb the link.
 
 After a fork of the keys, each honest region's cuts had a head that the other could not verify, and
 checkpoints stopped. Admitting that head unverified would put it into an honest region's checkpoint,
@@ -116,7 +133,8 @@ counts as a divergence, and entries above a base omit stopped regions.
 
 ## A double vote without evidence
 
-This stall remains. Votes and acknowledgements are not signed, so to each honest region the case looks
+A restore no longer causes this ([backup.md](backup.md#a-forgotten-global-vote)), but a rollback of all disks
+by other means can. Votes and acknowledgements are not signed, so to each honest region the case looks
 the same as a peer that lies about its log. Accepting a base without an alarm would let that peer split
 two connected honest regions, which is impossible now. It needs signed global messages, or a way for one
 region to rejoin the others' log alone. Neither was built.

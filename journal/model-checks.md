@@ -19,7 +19,8 @@ code.
   and signatures are omitted.
 - **Global consensus**: three regions, where a write is durable only through the regional log. A deposed
   gateway keeps running, and may still be the global leader. Each leader appends one entry. Pre-votes
-  are omitted, and a region's storage never rolls back.
+  are omitted. One region can be restored once to any state that it had stored; restores of several
+  regions are covered only by the gateway's tests.
 
 **Progress is checked as an invariant**: from every reachable state, a fair schedule without faults
 must end every hold. Stateright's `eventually` is unsound on graphs with cycles, which repeated
@@ -35,6 +36,7 @@ No property fails. Times are for the test profile and two threads, under a load 
 | Channel | 3 holds, 1 fault | 1,134,824 | 42 s with the next | No |
 | Channel | 2 holds, 2 faults | 1,925,686 | | No |
 | Global | 2 candidates, up to terms 1 and 2; 1 leader change | 447,562 | 13 s | Yes |
+| Global | 3 candidates, up to terms 2, 1 and 2; 1 restore | 729,536 | | Yes |
 | Global | 2 candidates, both up to term 2; 1 leader change | 956,310 | 26 s | No |
 | Global | 1 candidate region, up to term 2; 2 leader changes | 2,864,956 | 101 s | No |
 
@@ -50,8 +52,9 @@ No property fails. Times are for the test profile and two threads, under a load 
 | A deposed gateway's writes are accepted | Conflicting checkpoints |
 | A new gateway starts before the old term's last write | Conflicting checkpoints |
 | The recorded commit index exceeds the durable index | A replaced entry becomes a checkpoint |
+| A restored region votes at once, acknowledges at once, or stops abstaining at any checkpoint (3 variants) | Conflicting checkpoints |
 
-The counterexamples have 8 to 13 steps for the channel, and 19 to 21 for the global consensus. The
+The counterexamples have 8 to 13 steps for the channel, and 19 or more for the global consensus. The
 checker also reaches a state in which a deposed gateway commits an entry that its own region never
 stored. That is safe, because the other two regions hold it.
 
