@@ -1,5 +1,7 @@
 //! What a client reads from a pacs.002, and its comparison with the evidence in it.
 
+use std::collections::HashSet;
+
 use uuid::Uuid;
 use zledger_api::{self as api, OutcomeStatus};
 use zledger_types::Transfer;
@@ -91,11 +93,13 @@ impl ReportSummary {
         {
             return Err(other_message());
         }
+        let mut paid_ids = HashSet::new();
         for (index, transaction) in self.transactions.iter().enumerate() {
             let Some(outcome) = &transaction.outcome else { continue };
             let is_own = find_transfer(outcome).is_some_and(|transfer| match &message.body {
                 Ok(Body::Payments(payments)) => {
                     payments[index].instruction.as_ref().is_ok_and(|it| it.is_recorded_as(transfer))
+                        && paid_ids.insert(transfer.id)
                 }
                 Ok(Body::StatusQueries(queries)) => {
                     queries[index].list_transfer_ids().any(|id| id == transfer.id)

@@ -179,3 +179,32 @@ fn a_query_for_too_many_messages_is_not_shortened() {
         format!("<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr>{groups}</FIToFIPmtStsReq>");
     assert_eq!(parse_message(message.as_bytes()).unwrap().body.unwrap_err().code.as_str(), "AM18");
 }
+
+#[test]
+fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
+    let ledger = Ledger::new();
+    let transfer = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
+    let check_report = |message: &str, count| {
+        let position = Position { height: 1, index: 0 };
+        let record =
+            TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
+        let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
+        let reports =
+            (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
+        let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
+        let report =
+            StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
+        let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+        let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+        ReportSummary::parse(&bytes)
+            .unwrap()
+            .check_message(message.as_bytes(), |_| Some(&transfer))
+            .is_ok()
+    };
+    assert!(check_report(&edit_message(&[]), 1));
+    assert!(!check_report(&edit_message(&[]), 0));
+    assert!(!check_report(&format_message(&[format_transaction(), format_transaction()]), 2));
+    for edit in [("M-1", "M-2"), ("12.50", "125.00"), ("Erika", "Max"), ("0f8f", "1f8f")] {
+        assert!(!check_report(&edit_message(&[edit]), 1), "{edit:?}");
+    }
+}

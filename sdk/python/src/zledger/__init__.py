@@ -14,6 +14,7 @@ from .iso20022 import StatusReport
 from .models import (
     Account,
     FailedItem,
+    Iso20022Payment,
     OpenAccountRequest,
     Outcome,
     Status,
@@ -33,6 +34,7 @@ __all__ = [
     "FeedEvent",
     "InvalidReceiptError",
     "InvalidReplyError",
+    "Iso20022Payment",
     "OpenAccountRequest",
     "Outcome",
     "OutcomeUnknownError",

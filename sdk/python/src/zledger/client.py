@@ -35,7 +35,7 @@ from .errors import (
     UnknownKeyError,
     ZledgerError,
 )
-from .iso20022 import StatusReport, parse_status_report
+from .iso20022 import StatusReport, add_missing_receipts, check_proven_statuses, parse_status_report
 from .models import (
     Account,
     AccountAction,
@@ -154,13 +154,20 @@ class Client:
     def submit_iso20022(self, region: str, message: bytes) -> StatusReport:
         """Send a pacs.008, pacs.009 or pacs.028 to the payer's `region`, and return its pacs.002.
 
-        The ledger derives the ids from the message, so resending the same message is safe.
+        The ledger derives the ids from the message, so resending the same message is safe. Each
+        status is verified against its receipt.
         """
         call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
+        deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
             report = parse_status_report(body)
             check_status_report(body, message)
+            report = add_missing_receipts(report, lambda it: self.get_transfer(region, it))
+            events = self._verify_receipts(report.receipts, region, deadline)
+            check_proven_statuses(report, message, events)
+            if any(item.outcome for item in report.transactions):
+                self._keep_reply(report.encode_batch_reply())
         return report
 
     def get_account(self, account: str, *, region: str | None = None) -> Account:
@@ -205,6 +212,8 @@ class Client:
         fields = {name: getattr(transfer, name) for name in TransferRequest.model_fields}
         events = self._verify_receipts([transfer.receipt], region, deadline)
         events.check_result(transfer, "transfer", fields)
+        if payment := events.get_event(transfer.position).payment:
+            check_field("iso20022", transfer.iso20022, payment)
         return transfer
 
     def fetch_proof(

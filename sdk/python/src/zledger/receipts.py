@@ -82,7 +82,7 @@ class ProvenEvents:
 
         A receipt covers only a transfer's first event. The end of a hold needs an inclusion proof.
         """
-        event = self._get_event(result.position)
+        event = self.get_event(result.position)
         if (event.operation, event.fields) != (operation, fields):
             raise InvalidReceiptError(f"the receipt of {result.id} is of another request: {event}")
         is_equal = (result.status, result.reason) == (event.status, event.reason)
@@ -92,7 +92,8 @@ class ProvenEvents:
         if not (is_equal or is_later or is_earlier):
             raise InvalidReceiptError(f"{result.id} is {result.status}; its receipt has {event}")
 
-    def _get_event(self, position: Position) -> Event:
+    def get_event(self, position: Position) -> Event:
+        """Return the event at `position`, or raise `InvalidReceiptError`."""
         if event := self._events.get((position.region, position.height, position.index)):
             return event
         raise InvalidReceiptError(f"no receipt covers {position!r}")

@@ -5,7 +5,7 @@ from uuid import UUID
 
 from pydantic import AwareDatetime, Field
 
-from .models import Amount, Position, Reply
+from .models import Amount, Iso20022Payment, Position, Reply
 
 
 class Tally(Reply):
@@ -30,6 +30,7 @@ class FeedEvent(Reply):
     amount: Amount | None = None
     currency: str | None = None
     reference: str | None = None
+    iso20022: Iso20022Payment | None = None
     reason: str | None = None
 
 
@@ -55,6 +56,7 @@ class StatementEntry(Reply):
     amount: Amount
     balance: Amount
     reference: str | None = None
+    iso20022: Iso20022Payment | None = None
     reason: str | None = None
 
 
@@ -67,6 +69,7 @@ class OpenHold(Reply):
     counterparty: str
     amount: Amount
     reference: str | None = None
+    iso20022: Iso20022Payment | None = None
 
 
 class StatementTotals(Reply):
