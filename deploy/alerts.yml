@@ -200,6 +200,26 @@ groups:
             A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgercredentialexpiring
 
+      - alert: ZledgerMemoryLow
+        expr: >-
+          zledger_memory_low == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} is low on memory, and refuses the heaviest writers
+          runbook: docs/runbook.md#zledgermemorylow
+
+      - alert: ZledgerBankNearLimit
+        expr: >-
+          max by (region, limit) (zledger_banks_near_limit) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            In {{ $labels.region }}, {{ $value }} bank(s) have used at least 80% of {{ $labels.limit }}
+          runbook: docs/runbook.md#zledgerbanknearlimit
+
       - alert: ZledgerClockSkewed
         expr: >-
           abs(zledger_clock_skew_seconds) > 0.5

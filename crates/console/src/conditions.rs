@@ -8,6 +8,7 @@
 mod clocks;
 mod hosts;
 mod integrity;
+mod limits;
 mod links;
 mod replicas;
 
@@ -26,6 +27,7 @@ pub fn iter_conditions() -> impl Iterator<Item = &'static Condition> {
         replicas::CONDITIONS,
         links::CONDITIONS,
         hosts::CONDITIONS,
+        limits::CONDITIONS,
         clocks::CONDITIONS,
         integrity::CONDITIONS,
     ]

@@ -13,6 +13,7 @@ mod host;
 mod identity;
 mod marker;
 mod members;
+mod memory;
 mod peers;
 mod ports;
 mod process;

@@ -152,6 +152,7 @@ impl Process<'_> {
             authenticator,
         };
         follower.start(runtime);
+        crate::memory::start_monitor(replica.service.clone())?;
         let peer_listener = std::net::TcpListener::bind(config.peer_address)
             .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
         let (service, failures) =
@@ -244,6 +245,9 @@ fn build_settings(config: &ServerConfig) -> Settings {
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
         link: config.link,
+        link_bandwidths_mbit: (config.remote_regions.iter())
+            .map(|region| (region.name.clone(), region.bandwidth_mbit))
+            .collect(),
         snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
         min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),
         scrub_bytes_per_second: config

@@ -153,3 +153,23 @@ async fn concurrent_openings_never_exceed_max_accounts_and_repeated_ones_pass() 
     cluster.open_account("sg:2:3", 1).await;
     cluster.check_invariants().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn import_waits_for_a_rate_limit() {
+    let cluster = start_region(1).await;
+    run_limits_command(&cluster, "set --bank 1 --writes-per-second 1000 --write-burst 1").await;
+    let rows = build_transfers(MAX_BATCH_ITEMS + 1, 1).into_iter();
+    let rows: String = rows.map(|row| format!("{},sg:1:1,sg:1:2,1,{CURRENCY}\n", row.id)).collect();
+    let path = cluster.get_directory().join("payroll.csv");
+    std::fs::write(&path, format!("id,debit_account,credit_account,amount,currency\n{rows}"))
+        .unwrap();
+    // The second batch must wait for 8 s, which is longer than the timeout.
+    let mut import = std::process::Command::new(crate::support::BINARY);
+    import.args(["transfer", "import", "--timeout", "7", "--cluster"]).arg(cluster.get_directory());
+    let output = import.arg(&path).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(cluster.get_balances("sg:1:2").await, (100_001 + MAX_BATCH_ITEMS as u64, 0));
+    let limits = cluster.get_client("operator").get_status("sg").await.unwrap().limits;
+    assert!(limits.refusal_counts["write_burst"] > 0, "{limits:?}");
+    cluster.check_invariants().await;
+}

@@ -83,6 +83,10 @@ fn list_admin_events() -> Vec<Value> {
         AdminAction::ResumeDrain(None),
         AdminAction::IssueCredential { credential, record, replaces: Some(predecessor) },
         AdminAction::RevokeCredential(credential),
+        AdminAction::SetLimits(LimitChange {
+            bank: Some(BankId(300)),
+            values: vec![(Limit::WriteBurst, Some(1_000_000)), (Limit::MaxAccounts, None)],
+        }),
     ];
     let describe_action = |action: AdminAction| {
         let name = action.get_name();

@@ -56,6 +56,15 @@ pub fn list_examples() -> Vec<Example> {
     add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
     add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
 
+    let memory = json!({"total_bytes": GIB, "available_bytes": GIB / 8, "is_low": true});
+    add(&["ZledgerMemoryLow"], "1 of va has 128 MiB of memory left", &[("/va/1/memory", memory)]);
+    let limits = json!({
+        "banks": {"7": {"max_accounts": {"used": 8, "capacity": 10}}},
+        "near_limit_counts": {"max_accounts": 1, "write_burst": 0},
+        "refusal_counts": {},
+    });
+    add(&["ZledgerBankNearLimit"], "max_accounts is used by bank 7", &[("/sg/*/limits", limits)]);
+
     let link = "ZledgerLinkAutonomous";
     let with_outage = |edits: &[Edit]| {
         let modes = ["/sg/*/links/va/mode", "/va/*/links/sg/mode"];

@@ -39,7 +39,7 @@ impl Checker {
             self.coverage.count(Counter::UnknownOutcome);
             return Ok(());
         }
-        let is_overloaded = matches!(error, ServiceError::Overloaded(_));
+        let is_overloaded = matches!(error, ServiceError::Overloaded(_) | ServiceError::Limited(_));
         self.coverage.count(if is_overloaded { Counter::Overloaded } else { Counter::Unavailable });
         for (key, request) in list_keyed(requests) {
             let attempts = self.attempts.entry(key).or_default();

@@ -118,6 +118,9 @@ class Problem(Reply):
     field: str | None = None
     value: str | None = None
     checkpoint: int | None = None
+    limit: str | None = None
+    """For a 429 at one of the bank's limits, its name, such as `write_burst`."""
+    retry_after_seconds: int | None = None
 
     def __str__(self) -> str:
         """Name the code, the offending input and the cause."""

@@ -12,11 +12,11 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
     Client, Error, Origin,
     api::{
-        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, ProblemCode, Reason, Transfer,
-        TransferRequest, Uuid,
+        BatchReply, BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, ProblemCode,
+        Reason, Transfer, TransferRequest, Uuid,
     },
 };
-use zledger_types::{BankId, Genesis};
+use zledger_types::{BankId, Genesis, Limit};
 
 use super::{FileArguments, Item, Options, Rows, receipts::ReceiptFile};
 
@@ -109,7 +109,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         let mut results = Vec::with_capacity(lane.row_indexes.len());
         for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
             let items: Vec<_> = indexes.iter().map(|&index| self.items[index].clone()).collect();
-            let reply = match T::send_batch(&lane.client, &items).await {
+            let reply = match send_within_limits(&lane.client, &items, progress).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -197,6 +197,28 @@ pub async fn lookup_sent_transfers(
     };
     let is_sent = |transfer: &Transfer| transfer.debit_account.get_region() == region;
     Ok(transfers?.into_iter().map(|transfer| transfer.filter(is_sent)).collect())
+}
+
+/// Sends a batch, and waits for a rate limit for as long as that takes, whatever the timeout.
+async fn send_within_limits<T: Item>(
+    client: &Client,
+    items: &[T],
+    progress: &ProgressBar,
+) -> Result<BatchReply<T::Id>, Error> {
+    let rate_limits = [Limit::WriteBurst, Limit::RejectionBurst, Limit::PeakWritesPerSecond];
+    loop {
+        let result = T::send_batch(client, items).await;
+        let Some(problem @ Problem { limit: Some(name), retry_after_seconds: Some(seconds), .. }) =
+            result.as_ref().err().and_then(Error::get_problem)
+        else {
+            return result;
+        };
+        if !rate_limits.iter().any(|limit| limit.get_name() == name) {
+            return result;
+        }
+        progress.suspend(|| eprintln!("waiting for {seconds} s: {}", problem.detail));
+        tokio::time::sleep(std::time::Duration::from_secs((*seconds).into())).await;
+    }
 }
 
 fn open_receipt_file(path: &Path) -> Result<ReceiptFile> {

@@ -1,0 +1,55 @@
+# Limits for each bank
+
+## The problem
+
+Queues were shared fairly, but nothing bounded what a bank could make permanent. Against release 0.1.0,
+the fault list reports 80 MiB/s on every disk from a bank without money, 30 million accounts in 30 s,
+and another bank's finality going from 0.3 to 10 s beside 394,000 cross-region transfers/s.
+
+## Where to count
+
+Only the chosen option was built.
+
+| Option | Decision |
+|---|---|
+| A token bucket in each replica's HTTP layer | A bank gets seven times its limit, or a seventh of it |
+| A bucket at the leader only | Every election refills it, and only the leader could report usage |
+| A rule of execution | A refusal would be recorded, which is the cost to avoid, and version 1 would be unprotected |
+| Every replica charges the blocks that it executes | Chosen. It needs no message and no format, and rejections are known only there anyway |
+
+A block is charged at its own time, or a replica that catches up would see hours of writes as one
+burst. Charging follows execution, so a bucket can go into debt by what is in flight. The leader
+checks again when it takes a submission from its queue, which bounds that to the rounds under way.
+The buckets are not in snapshots: a restart of the whole region forgets part of a used burst.
+
+The first version refilled a bucket at the new rate for the time before a change of that rate. A
+cluster test that set the rate to 0 found it, as two earlier openings that were never refunded.
+
+## Accounts
+
+The count is derived from the account table, so snapshots do not change. A repeated opening must pass
+at the limit, and only a ledger can tell it from a new one, so the receiving replica counts the new
+accounts. Near the limit the leader requires that this count covered the bank's other openings, with
+the `StaleLookup` answer that keys already use.
+
+The limit is therefore exact, which solves the upgrade: a bank above the default must be older than
+the limits, and gets the next multiple. At version 1 nobody could raise its limit, and nowhere could
+its count at the upgrade be stored.
+
+## The peak rate
+
+A burst that lets a payroll through also lets a flood run for many seconds, and a token bucket does
+nothing for latency meanwhile. A second channel lane was rejected earlier (`live-lane.md`), and
+refusing above a window of open holds would give a payroll 429s. So the leader delays instead, and
+cuts a batch into parts, because one block of 8,192 items holds up every transfer behind it. A failure
+between two parts is `outcome_unknown`, so a 429 still means that nothing was recorded.
+
+The cost is that a full batch takes 164 ms when it is cross-region or another bank is active.
+
+## Low resources
+
+Ranking the banks and refusing the top one needs hysteresis, and refuses a bank that is first among
+equals. The queues' rule needs neither: a bank may recently have used as much as is left. Its floor,
+an eighth of what is free, keeps the promise that local transfers continue below `min_available_bytes`:
+at 1 GiB it allows each bank 290 writes/s. A floor of a quarter would let a flood push a disk with
+1.2 GiB below that limit, which refuses every bank's cross-region transfers.
