@@ -8,6 +8,7 @@ mod amount;
 mod derived_ids;
 mod labels;
 mod receipts;
+mod recent_debits;
 mod report;
 mod sender;
 mod table;

@@ -172,7 +172,7 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
 }
 
 /// Each import has a state directory of its own, as on another machine.
-fn run_labeled_import(cluster: &TestCluster, rows: &str, options: &[&str]) -> Output {
+fn run_import_on_new_machine(cluster: &TestCluster, rows: &str, options: &[&str]) -> Output {
     let directory = tempfile::tempdir().unwrap();
     let state_option = format!("--state-directory={}", directory.path().display());
     let csv = format!("{},deadline\n{rows}", HEADER.trim_end());
@@ -188,7 +188,7 @@ async fn changed_row_under_a_used_label_is_paid_only_on_request() {
     }
     cluster.open_account("sg:2:1", 0).await;
     let (kept, original) = ("sg:1:1,sg:2:1,1,JPY,a,\n", "sg:1:1,sg:2:1,10,JPY,Zo\u{eb} B,\n");
-    let import = |rows: &str, options: &[&str]| run_labeled_import(&cluster, rows, options);
+    let import = |rows: &str, options: &[&str]| run_import_on_new_machine(&cluster, rows, options);
     assert!(import(kept, &["--label=wages", "--dry-run"]).status.success());
     for rows in [format!("{kept}{original}"), format!("{original}{kept}"), kept.into()] {
         assert!(import(&rows, &["--label=wages"]).status.success());
@@ -214,19 +214,43 @@ async fn changed_row_under_a_used_label_is_paid_only_on_request() {
 }
 
 #[tokio::test]
+async fn respelled_row_without_a_label_is_paid_only_on_request() {
+    let cluster = start_funded_cluster().await;
+    let import = |cells: &str, options: &[&str]| {
+        let rows = format!("sg:1:1,sg:2:1,10,JPY,{cells}\n");
+        run_import_on_new_machine(&cluster, &rows, options)
+    };
+    assert!(import("007 Zo\u{eb},", &[]).status.success());
+    for cells in
+        ["007 Zoe\u{308},", "007\u{a0}Zo\u{eb},", " 7 ZO\u{cb},", "007 Zo\u{eb},2999-01-01T00:00Z"]
+    {
+        for options in [&[][..], &["--resume"]] {
+            assert_failure(&import(cells, options), "line 2 equals transfer");
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (10, 0));
+    assert!(import("008 Zo\u{eb},", &[]).status.success());
+    assert!(import("007 Zoe\u{308},", &["--allow-new-rows"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
+}
+
+#[tokio::test]
 async fn label_that_was_used_without_a_marker_is_found() {
     let cluster = start_funded_cluster().await;
     let rows = "sg:1:1,sg:2:1,1,JPY,a,2999-01-01T00:00Z\nsg:1:1,sg:2:1,10,JPY,b,\n";
     // Release 0.1.0 sent the same ids, and nothing else. Here it stops after the first row.
-    let output = run_labeled_import(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
+    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
     let id = list_members(&output, "id")[0].as_str().unwrap().to_owned();
     let send = "transfer send sg:1:1 sg:2:1 1 JPY --reference a --deadline 2999-01-01T00:00Z";
     cluster.run_text(&format!("{send} --id {id}")).await;
 
     for rows in [rows, &rows.replace("2999", "2998")] {
-        assert_failure(&run_labeled_import(&cluster, rows, &["--label=old"]), "was used before");
+        assert_failure(
+            &run_import_on_new_machine(&cluster, rows, &["--label=old"]),
+            "was used before",
+        );
     }
-    let output = run_labeled_import(&cluster, rows, &["--label=old", "--allow-new-rows"]);
+    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--allow-new-rows"]);
     assert!(output.status.success(), "{output:?}");
     assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
 }

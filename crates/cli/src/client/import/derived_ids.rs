@@ -8,7 +8,8 @@
 //! left unfinished continues by itself.
 
 use std::{
-    collections::HashMap,
+    cell::LazyCell,
+    collections::{HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -16,9 +17,14 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use sha2::{Digest, Sha256};
-use zledger_client::api::{TransferRequest, Uuid};
+use unicode_normalization::UnicodeNormalization;
+use zledger_client::api::{AccountId, StatementEntry, TransferRequest, Uuid};
 
-use super::{Rows, sender::Sender};
+use super::{
+    Rows,
+    recent_debits::search_recent_debits,
+    sender::{Lane, Sender},
+};
 
 /// Changing what is hashed would make a repeated import pay again.
 const ID_DOMAIN: &str = "zledger import id 1";
@@ -71,23 +77,59 @@ pub fn compute_id(label: &str, transfer: &TransferRequest, occurrence: u64) -> U
     Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
-/// Fails if the ledger has recorded the id of any row.
-pub async fn check_rows_are_new(
-    sender: &Sender<'_, TransferRequest>,
-    rows: &Rows<TransferRequest>,
-) -> Result<()> {
-    let indexes = sender.find_recorded_rows().await.context("nothing was sent")?;
+/// Fails if any row is recorded. `indexes` are those of the recorded rows.
+pub fn check_rows_are_new(rows: &Rows<TransferRequest>, indexes: &[usize]) -> Result<()> {
     let Some(&first_index) = indexes.iter().min() else { return Ok(()) };
     bail!(
         "{} of {} rows, from line {} on, equal rows of an earlier import, and the file has no id \
          column to say whether they are the same payments; nothing was sent.\n  \
-         If they are the same, pass --resume: it pays the others, including any row whose \
-         text has changed, and lists every result.\n  \
+         If they are the same, pass --resume: it sends only the others, and lists every result.\n  \
          If they are new, pass a --label that was not used before, such as today's date.",
         indexes.len(),
         rows.items.len(),
         rows.lines[first_index]
     )
+}
+
+/// Fails if a row that is not recorded differs from a recent import's only in its deadline or in the
+/// spelling of its reference, as after the file was saved or generated again.
+pub async fn check_rows_are_unchanged(
+    sender: &Sender<'_, TransferRequest>,
+    rows: &Rows<TransferRequest>,
+    recorded_indexes: &[usize],
+) -> Result<()> {
+    let recorded_ids: HashSet<_> = recorded_indexes.iter().map(|&it| rows.items[it].id).collect();
+    // Most searches find no debit with a derived id, and so need no map.
+    let new_lines = LazyCell::new(|| {
+        let pairs = rows.items.iter().zip(&rows.lines).rev();
+        let pairs = pairs.filter(|(it, _)| !recorded_ids.contains(&it.id)).map(|(it, &line)| {
+            let parties = [&it.debit_account, &it.credit_account];
+            (compute_fingerprint(parties, &it.amount, it.reference.as_deref()), line)
+        });
+        pairs.collect::<HashMap<_, _>>()
+    });
+    let find_changed = async |_: &Lane, payer: &AccountId, entries: &[StatementEntry]| {
+        Ok(entries.iter().filter(|it| !recorded_ids.contains(&it.id)).find_map(|it| {
+            let parties = [payer, it.counterparty.as_ref()?];
+            let fingerprint = compute_fingerprint(parties, &it.amount, it.reference.as_deref());
+            Some((*new_lines.get(&fingerprint)?, it.id, it.time))
+        }))
+    };
+    let found = search_recent_debits(sender, &rows.items, find_changed).await;
+    let Some((line, id, time)) = found.context("nothing was sent")? else { return Ok(()) };
+    bail!(
+        "line {line} equals transfer {id} of {time}, except perhaps for its deadline or the \
+         spelling of its reference, and would be paid again; nothing was sent.\n  \
+         If such rows are further payments, pass --allow-new-rows or a new --label."
+    )
+}
+
+/// Ignores the reference's case, accents, white space, punctuation and leading zeros.
+fn compute_fingerprint(parties: [&AccountId; 2], amount: &str, reference: Option<&str>) -> Uuid {
+    let letters = reference.unwrap_or("").nfkd().filter(|character| character.is_alphanumeric());
+    let text: String = letters.flat_map(char::to_lowercase).skip_while(|&it| it == '0').collect();
+    let digest = Sha256::digest([parties[0], parties[1], amount, &text].join(" "));
+    Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
 /// A file that exists from the start of an import until each of its rows has a definite result.

@@ -10,17 +10,18 @@ use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use sha2::{Digest, Sha256};
 use zledger_client::{
-    Client, StatementQuery,
-    api::{AccountId, Direction, MAX_PAGE_ITEMS, ProblemCode, Transfer, TransferRequest, Uuid},
+    Client,
+    api::{AccountId, ProblemCode, StatementEntry, Transfer, TransferRequest, Uuid},
 };
 use zledger_types::Genesis;
 
 use super::{
     Rows,
     derived_ids::compute_id,
+    recent_debits::search_recent_debits,
     sender::{Lane, Sender, lookup_sent_transfers},
 };
 
@@ -31,10 +32,6 @@ const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999
 const MARKERS_PER_LOOKUP: u64 = 64;
 /// A region that has no row must not hold up the import while it is unreachable.
 const OTHER_REGION_TIMEOUT: Duration = Duration::from_secs(3);
-/// The limits of the search for an import by release 0.1.0, which sent no marker.
-const SEARCHED_PERIOD: SignedDuration = SignedDuration::from_hours(35 * 24);
-const MAX_SEARCHED_PAYER_COUNT: usize = 8;
-const MAX_SEARCHED_PAGE_COUNT: usize = 4;
 
 /// The rows of one file under a label.
 pub struct LabeledImport<'a> {
@@ -173,43 +170,14 @@ impl<'a> LabeledImport<'a> {
         join_all(searches).await.contains(&true)
     }
 
-    /// Searches the recent debits of the first payers for an id that was derived from the label.
+    /// Finds an import under the label by release 0.1.0, which sent no marker.
     async fn has_unmarked_import(&self) -> Result<bool> {
-        let searches = self.sender.list_lanes().iter().map(async |lane| {
-            let mut visited = HashSet::new();
-            let payers = lane.row_indexes.iter().map(|&it| &self.rows.items[it].debit_account);
-            for payer in payers.filter(|&it| visited.insert(it)).take(MAX_SEARCHED_PAYER_COUNT) {
-                if self.has_labeled_debit(lane, payer).await? {
-                    return anyhow::Ok(true);
-                }
-            }
-            Ok(false)
-        });
-        Ok(try_join_all(searches).await?.contains(&true))
-    }
-
-    async fn has_labeled_debit(&self, lane: &Lane, payer: &AccountId) -> Result<bool> {
-        let limit = Some(MAX_PAGE_ITEMS);
-        let (from, direction) = (Some(Timestamp::now() - SEARCHED_PERIOD), Some(Direction::Debit));
-        let mut query = StatementQuery { from, direction, limit, ..StatementQuery::default() };
-        for _ in 0..MAX_SEARCHED_PAGE_COUNT {
-            let page = match lane.client.get_account_statement(payer, &query).await {
-                Err(error) if error.has_code(ProblemCode::NotFound) => break,
-                result => result?,
-            };
-            let ids = page.entries.iter().map(|entry| entry.id);
-            let derived_ids: Vec<_> = ids.filter(|id| id.get_version_num() == 8).collect();
-            if !derived_ids.is_empty() {
-                let debits =
-                    lookup_sent_transfers(&lane.client, &lane.region, &derived_ids).await?;
-                if debits.into_iter().flatten().any(|debit| self.is_labeled(debit)) {
-                    return Ok(true);
-                }
-            }
-            let Some(cursor) = page.next_cursor else { break };
-            query = StatementQuery { cursor: Some(cursor), limit, ..StatementQuery::default() };
-        }
-        Ok(false)
+        let find_labeled = async |lane: &Lane, _: &AccountId, entries: &[StatementEntry]| {
+            let ids: Vec<_> = entries.iter().map(|entry| entry.id).collect();
+            let debits = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
+            Ok(debits.into_iter().flatten().any(|debit| self.is_labeled(debit)).then_some(()))
+        };
+        Ok(search_recent_debits(self.sender, &self.rows.items, find_labeled).await?.is_some())
     }
 
     fn is_labeled(&self, transfer: Transfer) -> bool {

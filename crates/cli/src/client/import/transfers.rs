@@ -14,7 +14,7 @@ use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 use super::{
     FileArguments, Item, Options, Rows,
     amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
-    derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new},
+    derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new, check_rows_are_unchanged},
     labels::{LabeledImport, NewMarkers},
     load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
@@ -45,8 +45,9 @@ pub struct Arguments {
     /// paid once for each label
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     label: Option<String>,
-    /// With a label that was used for another file: pay the rows that that file lacked
-    #[arg(long, requires = "label")]
+    /// Without an id column: rows that the label's earlier file lacked, or that resemble earlier
+    /// ones, are further payments
+    #[arg(long)]
     allow_new_rows: bool,
     /// Without an id column or a label: rows that were imported before are the same payments
     #[arg(long, conflicts_with = "label")]
@@ -75,8 +76,14 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
         let directory = options.get_state_directory(arguments.state_directory.clone());
         UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items)
     });
-    if marker.as_ref().is_some_and(|marker| !arguments.resume && !marker.is_recent()) {
-        check_rows_are_new(&sender, &rows).await?;
+    if marker.as_ref().is_some_and(|marker| !marker.is_recent()) {
+        let recorded_indexes = sender.find_recorded_rows().await.context("nothing was sent")?;
+        if !arguments.resume {
+            check_rows_are_new(&rows, &recorded_indexes)?;
+        }
+        if !arguments.allow_new_rows {
+            check_rows_are_unchanged(&sender, &rows, &recorded_indexes).await?;
+        }
     }
     let mut label_markers = NewMarkers::default();
     if let Some(label) = &arguments.label {
