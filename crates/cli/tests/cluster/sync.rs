@@ -8,11 +8,14 @@ use std::sync::Mutex;
 
 use futures_util::future::join_all;
 use tempfile::TempDir;
+use zledger_client::Method;
 use zledger_client::api::{OutcomeStatus, ReceiptMode, TransferRequest};
 use zledger_server::DISK_FAILURE_EXIT_CODE;
 use zledger_testbed::{ProcessState, ReplicaExit, ReplicaName};
 
-use crate::support::{TestCluster, assert_outcome, build_transfer, compile_shim, wait_for_value};
+use crate::support::{
+    TIMEOUT, TestCluster, assert_outcome, build_transfer, compile_shim, wait_for_value,
+};
 
 const MARKER_PREFIX: &str = "<sync ";
 /// The length of [`MARKER_PREFIX`] and a transfer id.
@@ -207,4 +210,28 @@ fn systemd_unit_does_not_restart_after_a_disk_failure() {
     let unit = include_str!("../../../../deploy/zledger.service");
     let expected_line = format!("RestartPreventExitStatus={DISK_FAILURE_EXIT_CODE}");
     assert!(unit.lines().any(|line| line == expected_line));
+}
+
+/// Heartbeats need no disk, so each replica keeps its leader.
+#[tokio::test]
+async fn region_whose_syncs_hang_is_not_ready() {
+    let region = ShimmedRegion::start(3).await;
+    let ShimmedRegion { cluster, replicas, .. } = &region;
+    let paths =
+        Vec::from_iter(replicas.iter().map(|it| get_control_path(cluster, it, "sync-hang")));
+    paths.iter().for_each(|path| fs::write(path, "").unwrap());
+    for replica in replicas {
+        let client = cluster.pin_client("operator", replica);
+        wait_for_value(&format!("{replica} is not ready"), async || {
+            let error = client.send_raw_request("sg", Method::GET, "/readyz", "").await.err()?;
+            error.to_string().contains("waiting for a new block").then_some(())
+        })
+        .await;
+    }
+    assert!(cluster.run_text("status").await.contains("sg has no quorum"));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    for replica in replicas {
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    region.cluster.check_invariants().await;
 }

@@ -13,6 +13,9 @@ use crate::Ports;
 
 /// A replica that has more committed blocks than this to execute is not ready.
 const MAX_READY_LAG: u64 = 1000;
+/// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
+/// while its disk hangs, or while a majority's do.
+const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
 
 impl<P: Ports> Service<P> {
     /// Returns the index of the region's leader.
@@ -29,8 +32,7 @@ impl<P: Ports> Service<P> {
         let clock = self.get_clock_status(&view, now);
         let get_age_ms = |time_ms| clock.unix_ms.saturating_sub(get_unix_ms(time_ms));
         // A ledger time that is paused or in the future says nothing about a seal's age.
-        let sealed_at_ms = context.sealed_at_ms.load(Ordering::Relaxed);
-        let execution_age_ms = now.monotonic_ms().saturating_sub(sealed_at_ms);
+        let execution_age_ms = self.measure_execution_age_ms();
         let get_head_age_ms = |head: &Head| match clock.source {
             TimeSource::None if clock.skew_ms.is_some() => execution_age_ms,
             _ => execution_age_ms.max(get_age_ms(head.time_ms)),
@@ -122,9 +124,19 @@ impl<P: Ports> Service<P> {
             _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
-            _ => (!self.context.is_execution_confirmed())
-                .then(|| "a certified head that confirms its stored state".to_owned()),
+            _ if !self.context.is_execution_confirmed() => {
+                Some("a certified head that confirms its stored state".to_owned())
+            }
+            _ => (self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS).then(|| {
+                format!("a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms")
+            }),
         }
+    }
+
+    /// Returns the time since the last seal was executed.
+    fn measure_execution_age_ms(&self) -> u64 {
+        let sealed_at_ms = self.context.sealed_at_ms.load(Ordering::Relaxed);
+        self.ports.now().monotonic_ms().saturating_sub(sealed_at_ms)
     }
 }
 

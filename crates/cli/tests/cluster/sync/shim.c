@@ -3,6 +3,7 @@
 // For the data directory REPLICA/data, it uses these files in REPLICA:
 //
 //   sync-delay   While it exists, each sync of a log segment starts SYNC_DELAY_US late.
+//   sync-hang    While it exists, each sync of a log segment blocks.
 //   sync-error   Each sync of a file whose name starts with its contents fails with EIO.
 //   synced-log   Receives the bytes of each write to a log segment, once a sync that started after
 //                the write has succeeded. It is therefore a lower bound of what is durable.
@@ -77,7 +78,12 @@ static bool must_fail_sync(const struct data_file *file) {
 }
 
 static void delay_sync(const struct data_file *file) {
-    int descriptor = open_control_file(file, "sync-delay", O_RDONLY);
+    int descriptor;
+    while ((descriptor = open_control_file(file, "sync-hang", O_RDONLY)) >= 0) {
+        close(descriptor);
+        usleep(SYNC_DELAY_US);
+    }
+    descriptor = open_control_file(file, "sync-delay", O_RDONLY);
     if (descriptor < 0) return;
     close(descriptor);
     usleep(SYNC_DELAY_US);
