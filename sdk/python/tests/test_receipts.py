@@ -10,7 +10,8 @@ from typing import Any
 import pytest
 
 from zledger import InvalidReceiptError, Outcome, Status, TrustRoot, verify_receipt
-from zledger._encoding import compute_range_root
+from zledger._encoding import Reader, compute_range_root
+from zledger.events import read_block_time
 from zledger.models import Position
 from zledger.receipts import ProvenEvents, ReceiptFile
 
@@ -32,6 +33,12 @@ def test_receipt_vector(name: str) -> None:
     else:
         with pytest.raises(InvalidReceiptError):
             verify_receipt(RECEIPTS[name]["receipt"], TRUST_ROOT)
+
+
+def test_block_time_omits_the_epoch() -> None:
+    # 1000 ms in epoch 1, which is bit 48.
+    time = read_block_time(Reader(bytes.fromhex("e8878080808040")))
+    assert time.isoformat() == "1970-01-01T00:00:01+00:00"
 
 
 def test_member_set_vectors() -> None:

@@ -343,6 +343,13 @@ async fn unreachable_region_and_rollback_each_need_explicit_consent() {
 
     let clearance = cluster.run_json("backup check backup --accept-rollback").await;
     assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
+    // A machine whose clock is ahead writes a clearance that would last too long.
+    let path = cluster.get_directory().join("backup/clearance.json");
+    let (original, mut postdated) = (std::fs::read(&path).unwrap(), clearance.clone());
+    postdated["expires_at"] = "2200-01-01T00:00:00Z".into();
+    std::fs::write(&path, postdated.to_string()).unwrap();
+    assert!(cluster.run_failing(&restore).await.contains("correct the clocks"));
+    std::fs::write(&path, original).unwrap();
     cluster.run_json(&restore).await;
     cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));

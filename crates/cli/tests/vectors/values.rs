@@ -45,7 +45,19 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_admin_events());
     vectors.extend(list_malformed_values(history));
     vectors.extend(list_reference_events(&holds.transfers[0]));
+    vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
     vectors
+}
+
+fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
+    let (id, operator) = (TransferId([0xb2; 16]), CredentialId([1; 32]));
+    let request = AdminRequest { id, operator, action: AdminAction::ResetTime };
+    let request = Cow::Owned(Request::Administer(Box::new(request)));
+    let time_ms = LedgerTime { epoch: 1, unix_ms: header.time_ms }.pack();
+    [
+        describe_value("reset_time", &Event::Request { request, outcome: Outcome::Settled }),
+        describe_value("header in time epoch 1", &BlockHeader { time_ms, ..*header }),
+    ]
 }
 
 /// The references of protocol version 2.
