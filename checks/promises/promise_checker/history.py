@@ -275,10 +275,14 @@ def _add_message(history: History, exchange: Exchange) -> None:
         _add_unanswered_items(history, exchange, items)
         return
     codes = iso20022.decode_statuses(exchange.reply, ids)
-    for item, code in zip(items, codes, strict=False):
-        _add_item(
-            history, exchange, item, "id_conflict" if code == iso20022.DUPLICATE_CODE else code
-        )
+    for index, (item, code) in enumerate(zip(items, codes, strict=False)):
+        is_duplicate = code == iso20022.DUPLICATE_CODE
+        if item["id"] not in ids[:index]:
+            _add_item(history, exchange, item, "id_conflict" if is_duplicate else code)
+        elif is_duplicate:
+            _add_item(history, exchange, item, "not_sent")
+        else:
+            raise ValueError(f"a second payment with the id {item['id']} is {code}")
     for uetr, code in [] if items else zip(ids, codes, strict=True):
         key = Key(exchange.region, exchange.credential, uetr)
         history.status_reports.append(StatusReport(exchange, key, None, code))

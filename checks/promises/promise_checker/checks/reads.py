@@ -19,6 +19,7 @@ from promise_checker.history import (
     History,
     Key,
     get_key,
+    get_owner,
     get_position,
     get_query,
     get_region,
@@ -98,16 +99,28 @@ def _list_operations(history: History, model: Model) -> Iterator[_Operation]:
                 yield _build_status_operation(model, attempt.exchange, "write", key, attempt.result)
     for exchange, key, result in history.transfer_reads:
         yield _build_status_operation(model, exchange, "status read", key, result)
+    # A query about a payment that the bank has not sent is answered about one that it received.
+    sender_keys = {
+        key._replace(sender=get_owner(attempts[0].request.credit_account)): key
+        for key, attempts in history.attempts.items()
+        if attempts[0].request.kind == "transfer"
+    }
     for exchange, key, _request, status in history.status_reports:
-        matches = partial(_matches_report, status)
-        find_report = partial(model.transfers[exchange.region, key].find_match, matches=matches)
+        sender_key = key if key in history.attempts else sender_keys.get(key, key)
+        matches = partial(_matches_report, status, is_received=sender_key != key)
+        versions = model.transfers[exchange.region, sender_key]
+        find_report = partial(versions.find_match, matches=matches)
         yield _Operation(exchange, exchange.get_route(), (key, status), find_report)
     for exchange, results in history.local_reads:
         subject = "account read" if exchange.method == "GET" else "account lookup"
         yield _Operation(exchange, subject, results, partial(_find_accounts, model, results))
 
 
-def _matches_report(reported: object, status: tuple[str, str | None] | None) -> bool:
+def _matches_report(
+    reported: object, status: tuple[str, str | None] | None, *, is_received: bool
+) -> bool:
+    if is_received and status and status[0] == "rejected":
+        status = None
     return reported == (format_status(status) if isinstance(reported, str) else status)
 
 
