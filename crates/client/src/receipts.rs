@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Mutex, time::Instant};
 use zledger_api::{self as api, OutcomeStatus, Uuid};
+use zledger_iso20022::convert_payment;
 use zledger_types::{
     AccountAction, AccountId, Amount, Currency, Event, Genesis, Outcome, Receipt, ReceiptError,
     RegionId, Request, SupplyChange, encoding::Format,
@@ -21,6 +22,8 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Sent<'a> {
     Transfer(&'a api::TransferRequest),
+    /// A transfer that a reply shows with the ids of an ISO 20022 payment.
+    Payment(&'a api::TransferRequest, &'a api::Iso20022Payment),
     Opening(&'a api::OpenAccountRequest),
     StatusChange(Uuid, &'a api::AccountId, api::AccountAction),
     Issuance(&'a api::SupplyRequest),
@@ -135,6 +138,11 @@ impl ProvenEvents<'_> {
 
     fn is_event_of(&self, event: &Event, sent: Sent) -> bool {
         let request = match (event, sent) {
+            (_, Sent::Payment(sent, ids)) => {
+                let recorded = event.get_transfer().and_then(|it| it.get_payment());
+                return recorded.map(convert_payment).as_deref() == Some(ids)
+                    && self.is_event_of(event, Sent::Transfer(sent));
+            }
             (_, Sent::Transfer(sent)) => {
                 return event.get_transfer().is_some_and(|it| {
                     it.id == sent.id.into()

@@ -182,6 +182,11 @@ impl Client {
     pub(crate) async fn check_transfer(&self, region: &str, transfer: &Transfer) -> Check {
         let Transfer { id, status, reason, position, receipt, .. } = transfer.clone();
         let outcome = Outcome { id, status, reason, position, receipt };
-        self.check_outcome(region, &outcome, (&id, Sent::Transfer(&transfer.clone().into()))).await
+        let request = transfer.clone().into();
+        let sent = match &transfer.iso20022 {
+            Some(payment) => Sent::Payment(&request, payment),
+            None => Sent::Transfer(&request),
+        };
+        self.check_outcome(region, &outcome, (&id, sent)).await
     }
 }

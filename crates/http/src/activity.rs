@@ -5,7 +5,6 @@ mod pipeline;
 mod read_ahead;
 mod render;
 
-use tokio::sync::Semaphore;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
 pub(crate) use self::cursor::{
@@ -14,6 +13,7 @@ pub(crate) use self::cursor::{
 pub(crate) use self::pipeline::{PageSource, stream_pages};
 pub(crate) use self::read_ahead::{JsonPage, PageKey, PageStart, ReadAhead, serve_page};
 use crate::error::{Error, Result};
+use crate::fair_queue::FairQueue;
 use crate::render::append_json_line;
 
 /// The number of items in each page of a stream: about 2.6 MB.
@@ -24,16 +24,16 @@ const MAX_CONCURRENT_PAGES: usize = 4;
 const ITEM_BYTES: usize = 384;
 pub(crate) const NDJSON_CONTENT_TYPE: &str = "application/x-ndjson";
 
-/// Limits the concurrent jobs on pages, and runs them in the order of their arrival.
-pub(crate) struct PageQueue(Semaphore);
+/// Limits the concurrent jobs on pages, whose callers take turns.
+pub(crate) struct PageQueue(FairQueue);
 
 impl PageQueue {
     pub fn new() -> Self {
-        Self(Semaphore::new(MAX_CONCURRENT_PAGES))
+        Self(FairQueue::new(MAX_CONCURRENT_PAGES).without_reserve())
     }
 
     pub async fn run_in_turn<T>(&self, job: impl Future<Output = T>) -> T {
-        let _permit = self.0.acquire().await.expect("never closed");
+        let _slot = self.0.acquire_slot().await;
         job.await
     }
 }

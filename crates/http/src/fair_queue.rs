@@ -1,14 +1,14 @@
 //! Slots for expensive jobs, which callers get in round-robin order.
 //!
-//! A caller takes another slot only while more are free than it holds, so one caller occupies at
-//! most half of them, rounded up. Another caller's job therefore starts at once, or after one job
-//! of each caller ahead of it, however many jobs those have queued.
+//! By default a caller takes another slot only while more are free than it holds, so one caller
+//! occupies at most half of them, rounded up. Another caller's job therefore starts at once, or
+//! after one job of each caller ahead of it, however many jobs those have queued.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, task::JoinHandle};
 use zledger_types::Principal;
 
 tokio::task_local! {
@@ -27,10 +27,23 @@ pub(crate) fn run_as_caller<F: Future>(
     CALLER.scope(principal, handler)
 }
 
+/// Spawns `task`, whose jobs are queued as those of the current task's caller.
+pub(crate) fn spawn_as_caller<F>(task: F) -> JoinHandle<F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    match CALLER.try_with(|&principal| principal) {
+        Ok(principal) => tokio::spawn(run_as_caller(principal, task)),
+        Err(_) => tokio::spawn(task),
+    }
+}
+
 pub(crate) struct FairQueue(Arc<Mutex<State>>);
 
 struct State {
     free_count: usize,
+    /// Whether a caller leaves as many slots free as it holds.
+    keeps_reserve: bool,
     held_counts: BTreeMap<Caller, usize>,
     /// The callers with waiting jobs, in the order in which they get a slot.
     waiters: VecDeque<(Caller, VecDeque<oneshot::Sender<Slot>>)>,
@@ -45,8 +58,19 @@ pub(crate) struct Slot {
 
 impl FairQueue {
     pub fn new(slot_count: usize) -> Self {
-        let (held_counts, waiters) = Default::default();
-        Self(Arc::new(Mutex::new(State { free_count: slot_count, held_counts, waiters })))
+        let ((held_counts, waiters), keeps_reserve) = (Default::default(), true);
+        Self(Arc::new(Mutex::new(State {
+            free_count: slot_count,
+            keeps_reserve,
+            held_counts,
+            waiters,
+        })))
+    }
+
+    /// Lets one caller use every slot. For short jobs, which another caller can wait for.
+    pub fn without_reserve(self) -> Self {
+        self.0.lock().keeps_reserve = false;
+        self
     }
 
     /// Waits for a slot for the current task's caller. Dropping the future leaves the queue.
@@ -85,7 +109,8 @@ impl State {
 
     fn pop_eligible_waiter(&mut self) -> Option<(Caller, VecDeque<oneshot::Sender<Slot>>)> {
         let index = self.waiters.iter().position(|(caller, _)| {
-            self.held_counts.get(caller).copied().unwrap_or(0) < self.free_count
+            let held_count = self.held_counts.get(caller).filter(|_| self.keeps_reserve);
+            held_count.copied().unwrap_or(0) < self.free_count
         })?;
         self.waiters.remove(index)
     }
@@ -146,6 +171,25 @@ mod tests {
         assert!(poll_waiter(&mut backlog[1]).is_none());
         assert!(poll_waiter(&mut newcomer).is_some());
         assert!(poll_waiter(&mut backlog[1]).is_some());
+    }
+
+    #[test]
+    fn without_a_reserve_a_new_caller_gets_the_next_free_slot() {
+        let queue = FairQueue::new(4).without_reserve();
+        let mut backlog: Vec<_> = (0..10).map(|_| create_waiter(&queue, 1)).collect();
+        let mut slots: Vec<_> = backlog.iter_mut().filter_map(poll_waiter).collect();
+        let mut newcomer = create_waiter(&queue, 2);
+        assert_eq!((slots.len(), poll_waiter(&mut newcomer).is_some()), (4, false));
+        slots.pop();
+        assert!(poll_waiter(&mut newcomer).is_some());
+    }
+
+    #[tokio::test]
+    async fn spawned_task_keeps_its_caller() {
+        let principal = Principal::Bank(BankId(7));
+        let task =
+            run_as_caller(principal, async { spawn_as_caller(async { CALLER.get() }).await });
+        assert_eq!(task.await.unwrap(), principal);
     }
 
     #[test]

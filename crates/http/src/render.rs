@@ -3,7 +3,7 @@
 mod proof;
 mod status;
 
-use std::{borrow::Cow, collections::BTreeMap, fmt::Display, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
 
 use axum::{
     http::{HeaderValue, header},
@@ -13,11 +13,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_api::{self as api, ProblemCode};
+use zledger_iso20022::convert_payment;
 use zledger_types::{
     Account, AccountId, AccountStatus, Acknowledgement, CertifiedHead, Currency, Genesis,
-    GlobalTotals, PaymentDetails, Position, PublishedCheckpoint, Reason, Receipt, ReceiptMode,
-    Reconciliation, RegionId, RequestResult, Status, Transfer, TransferRecord, TreeHead,
-    encoding::Format,
+    GlobalTotals, Position, PublishedCheckpoint, Reason, Receipt, ReceiptMode, Reconciliation,
+    RegionId, RequestResult, Status, Transfer, TransferRecord, TreeHead, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -97,7 +97,7 @@ impl Renderer {
             amount: content.amount,
             currency: content.currency,
             reference: content.reference,
-            iso20022: record.transfer.get_payment().map(render_payment),
+            iso20022: record.transfer.get_payment().map(convert_payment),
             deadline: content.deadline,
             status,
             reason,
@@ -156,18 +156,6 @@ impl Renderer {
     pub fn get_region_name(&self, region: RegionId) -> api::RegionName {
         self.genesis.get_region_name(region).into()
     }
-}
-
-pub(crate) fn render_payment(payment: Cow<'_, PaymentDetails>) -> Box<api::Iso20022Payment> {
-    let payment = payment.into_owned();
-    Box::new(api::Iso20022Payment {
-        message_type: payment.payment_type.as_str().to_owned(),
-        end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
-        instruction_id: payment.instruction_id,
-        transaction_id: payment.transaction_id,
-        uetr: payment.uetr.map(api::Uuid::from_bytes),
-        rejection_code: payment.rejection_code,
-    })
 }
 
 /// Builds a 200 reply.

@@ -1,7 +1,10 @@
 //! The ids in a message, and the ledger's transfer id that follows from them.
 
+use std::borrow::Cow;
+
 use uuid::Uuid;
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, TransferId};
+use zledger_api::Iso20022Payment;
+use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId};
 
 use crate::digest::Digester;
 use crate::xml::Element;
@@ -67,6 +70,19 @@ impl PaymentIds {
             self.transaction_id.as_deref().filter(|id| self.uetr.is_none() && is_placeholder(id));
         id.map(|id| hash_transaction_id(payment_type, id))
     }
+}
+
+/// Returns the ids of a recorded payment as the API shows them.
+pub fn convert_payment(payment: Cow<'_, PaymentDetails>) -> Box<Iso20022Payment> {
+    let payment = payment.into_owned();
+    Box::new(Iso20022Payment {
+        message_type: payment.payment_type.as_str().to_owned(),
+        end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
+        instruction_id: payment.instruction_id,
+        transaction_id: payment.transaction_id,
+        uetr: payment.uetr.map(Uuid::from_bytes),
+        rejection_code: payment.rejection_code,
+    })
 }
 
 /// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.

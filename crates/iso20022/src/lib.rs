@@ -25,7 +25,7 @@ mod summary;
 mod terms;
 mod xml;
 
-pub use identification::PaymentIds;
+pub use identification::{PaymentIds, convert_payment};
 pub use instruction::{Instruction, Payment, adopt_placeholder_record};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
 pub use report::{ReportContext, StatusReport, TransactionReport};

@@ -18,6 +18,7 @@ use zledger_api::ProblemCode;
 use crate::{
     Backend,
     error::{Error, Result},
+    fair_queue::spawn_as_caller,
     service::{MAX_INLINE_ITEMS, Service},
 };
 
@@ -56,9 +57,9 @@ impl<Output: Send + 'static> Pipeline<Output> {
     ) -> Self {
         let (sender, receiver) = mpsc::channel(PIPELINE_DEPTH);
         let start_encoding = move |page| {
-            tokio::spawn(run_encoder::<_, Source, _>(service.clone(), page, encode_page.clone()))
+            spawn_as_caller(run_encoder::<_, Source, _>(service.clone(), page, encode_page.clone()))
         };
-        tokio::spawn(async move {
+        spawn_as_caller(async move {
             while let Ok(slot) = sender.reserve().await {
                 let result = tokio::select! {
                     result = source.read_next_page() => result,

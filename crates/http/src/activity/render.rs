@@ -1,13 +1,14 @@
 //! Converts entries to the documents of feeds and statements.
 
 use zledger_api as api;
+use zledger_iso20022::convert_payment;
 use zledger_types::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
 };
 
 use super::{FeedCursors, FeedPosition, encode_statement_cursor};
-use crate::render::{Renderer, convert_reason, convert_time, render_payment, render_tally};
+use crate::render::{Renderer, convert_reason, convert_time, render_tally};
 
 impl Renderer {
     /// Renders `entries`, which follow `after_sequence`.
@@ -33,7 +34,7 @@ impl Renderer {
                 .reference
                 .as_ref()
                 .and_then(|it| it.get_payment(entry.id))
-                .map(render_payment),
+                .map(convert_payment),
             reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         })
@@ -84,7 +85,7 @@ impl Renderer {
                 .reference
                 .as_ref()
                 .and_then(|it| it.get_payment(entry.id))
-                .map(render_payment),
+                .map(convert_payment),
             reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         }
@@ -103,7 +104,7 @@ impl Renderer {
                 .reference
                 .as_ref()
                 .and_then(|it| it.get_payment(entry.id))
-                .map(render_payment),
+                .map(convert_payment),
             reference: entry.reference.map(|reference| reference.get_text().into()),
         }
     }

@@ -23,6 +23,7 @@ use crate::{
     },
     decode::Query,
     error::{Error, Result},
+    fair_queue::spawn_as_caller,
     render::{Renderer, append_json_line},
     service::Service,
 };
@@ -175,7 +176,7 @@ impl<B: Backend> FeedReader<B> {
     async fn read_events(&mut self) -> Result<EventPage> {
         if self.is_behind {
             for page_offset in self.started_reads.len()..PARALLEL_PAGE_COUNT {
-                self.started_reads.push_back(tokio::spawn(self.read_page(page_offset)));
+                self.started_reads.push_back(spawn_as_caller(self.read_page(page_offset)));
             }
         } else {
             self.started_reads.drain(..).for_each(|read| read.abort());
