@@ -391,6 +391,18 @@ test("the clock stops with the whole cluster", async () => {
   assert.equal((await page.innerText("#updated")).split(" UTC")[0], time);
   assert.equal(await page.locator("#live .good").count(), 0);
   await saveScreenshot("stopped");
+});
+
+test("a rewritten history blocks its region's links, and conservation is unproven", async () => {
+  await cluster.runCommand("dev heal");
+  for (const region of ["fra", "va"]) {
+    const indexes = [...(cluster.regions[region]?.replicas.keys() ?? [])];
+    await Promise.all(indexes.map((it) => cluster.runCommand(`dev restart ${region} ${it}`)));
+  }
+  await cluster.runCommand("dev tamper sg --rehash");
+  await waitForText("#links", /fra → sg\s+blocked.*fra → va\s+connected.*stopped by a fork/s);
+  await waitForText("#conservation", /EUR\s+unproven: alarm/);
+  await saveScreenshot("alarm");
   assert.doesNotMatch(await page.innerText("body"), /undefined|NaN|\bnull\b/);
   assert.deepEqual(pageErrors, []);
 });
