@@ -33,3 +33,33 @@ same file that is valid under one convention decides; otherwise the user does.
 
 A row must have exactly as many cells as the header. Tolerating a surplus empty cell would read
 `...,1,50,` under `amount,reference` as the amount 1 with the reference 50.
+
+That was not enough: a row with an unquoted `1,250.50` that also omits its last cell has the right
+count, and paid 1.00. The amount is now joined with each unquoted neighbor, and the row is refused if
+the result is a number. The file's own convention is not used to rule a reading out, because a row
+typed by hand need not follow it. The cost is a question for `100,42` under `amount,reference`.
+
+## A changed row under a used label
+
+Release 0.1.0 paid a file twice under one label after a save had turned a space into U+00A0 and
+decomposed an umlaut. A regenerated deadline did the same.
+
+| Option | Failure |
+|---|---|
+| Normalize the text before hashing | It changes the ids of 0.1.0, so a rerun pays again; it misses every other edit |
+| Remember the label's rows in a local file | Another machine does not have it |
+| Give the first row an id derived from the label alone | A rerun by 0.1.0 pays that row again, and one row cannot also identify the file |
+| Scan the bank's feed for the label's ids | Its time grows with the history, and two concurrent imports both pass |
+| A new kind of request that stores a note | It needs protocol version 2 and a change of every verifier |
+| A transfer that is always rejected, with the label in its id and the file's digest in its reference | Chosen. It costs one `rejection` in the feed for each file, bank and region |
+
+The marker's id conflict also decides between concurrent imports. Markers are numbered, so that only
+the latest confirmed file continues without a question. Against a 0.1.0 cluster, 74 generated
+variants of one file were imported under its label, and none paid anything.
+
+Three of those variants (decomposed letters, no-break spaces, a space after each delimiter) were
+still paid again without a label. An unlabelled import has nothing to key a marker on, so it compares
+its unpaid rows with the payers' recent debits, ignoring the deadline and the reference's spelling.
+The same search finds a label that 0.1.0 used. The first version read the oldest 4 pages of 35 days,
+and missed a file imported seconds earlier by a payer with about 65,000 debits. It now halves the
+remaining period and reads the later half first. It remains bounded, so only a label is a guarantee.

@@ -220,6 +220,10 @@ async fn respelled_row_without_a_label_is_paid_only_on_request() {
         let rows = format!("sg:1:1,sg:2:1,10,JPY,{cells}\n");
         run_import_on_new_machine(&cluster, &rows, options)
     };
+    // More than a page of the payer's statement precedes the row.
+    cluster.open_account("sg:2:2", 0).await;
+    let earlier: String = (0..20_000).map(|it| format!("sg:1:1,sg:2:2,1,JPY,{it},\n")).collect();
+    assert!(run_import_on_new_machine(&cluster, &earlier, &[]).status.success());
     assert!(import("007 Zo\u{eb},", &[]).status.success());
     for cells in
         ["007 Zoe\u{308},", "007\u{a0}Zo\u{eb},", " 7 ZO\u{cb},", "007 Zo\u{eb},2999-01-01T00:00Z"]

@@ -16,7 +16,7 @@ const SEARCHED_PERIOD: SignedDuration = SignedDuration::from_hours(35 * 24);
 /// For each lane.
 const MAX_PAYER_COUNT: usize = 8;
 /// For each payer.
-const MAX_PAGE_COUNT: usize = 4;
+const MAX_PAGE_COUNT: usize = 16;
 /// The UUID version of derived ids.
 const DERIVED_ID_VERSION: usize = 8;
 
@@ -40,27 +40,33 @@ pub async fn search_recent_debits<T>(
     Ok(try_join_all(searches).await?.into_iter().flatten().next())
 }
 
+/// A statement is in ascending order, and the latest debits matter most. So the period that remains
+/// after a page is halved, and the later half is searched first.
 async fn search_statement<T>(
     lane: &Lane,
     payer: &AccountId,
     find_match: &impl AsyncFn(&Lane, &AccountId, &[StatementEntry]) -> Result<Option<T>>,
 ) -> Result<Option<T>> {
-    let limit = Some(MAX_PAGE_ITEMS);
-    let (from, direction) = (Some(Timestamp::now() - SEARCHED_PERIOD), Some(Direction::Debit));
-    let mut query = StatementQuery { from, direction, limit, ..StatementQuery::default() };
+    let (now, limit, direction) = (Timestamp::now(), Some(MAX_PAGE_ITEMS), Some(Direction::Debit));
+    let mut periods = vec![(Some(now - SEARCHED_PERIOD), None)];
     for _ in 0..MAX_PAGE_COUNT {
+        let Some((from, to)) = periods.pop() else { break };
+        let query = StatementQuery { from, to, direction, limit, cursor: None };
         let mut page = match lane.client.get_account_statement(payer, &query).await {
             Err(error) if error.has_code(ProblemCode::NotFound) => break,
             result => result?,
         };
+        if let Some(last) = page.entries.last().filter(|_| page.next_cursor.is_some()) {
+            let half = last.time.duration_until(to.unwrap_or(now)) / 2;
+            let middle = Some(last.time + half.max(SignedDuration::ZERO));
+            periods.extend([(Some(last.time), middle), (middle, to)]);
+        }
         page.entries.retain(|entry| entry.id.get_version_num() == DERIVED_ID_VERSION);
         if !page.entries.is_empty()
             && let Some(found) = find_match(lane, payer, &page.entries).await?
         {
             return Ok(Some(found));
         }
-        let Some(cursor) = page.next_cursor else { break };
-        query = StatementQuery { cursor: Some(cursor), limit, ..StatementQuery::default() };
     }
     Ok(None)
 }
