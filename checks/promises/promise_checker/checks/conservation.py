@@ -50,7 +50,9 @@ def check_consistent_cuts(history: History, model: Model, findings: Findings) ->
     for exchange in history.checkpoint_reads:
         heights = get_heights(history, exchange.reply)
         for source, destination in permutations(history.regions, 2):
-            rows = [_compute_flows(model, heights, source, destination, c) for c in WORKLOAD_CURRENCIES]
+            rows = [
+                _compute_flows(model, heights, source, destination, c) for c in WORKLOAD_CURRENCIES
+            ]
             counts = {name: sum(row[name][0] for row in rows) for name in FLOW_NAMES}
             resolved = counts["released"] + counts["refunded"]
             is_consistent = resolved <= counts["credited"] + counts["refused"] <= counts["sent"]
