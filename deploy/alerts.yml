@@ -200,6 +200,16 @@ groups:
             A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgercredentialexpiring
 
+      - alert: ZledgerListingNotEnforced
+        expr: >-
+          max by (region) (zledger_listing_enforced and on (region, replica) zledger_ready == 1) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} accepts credentials and replicas that its chain does not list
+          runbook: docs/runbook.md#zledgerlistingnotenforced
+
       - alert: ZledgerMemoryLow
         expr: >-
           zledger_memory_low == 1

@@ -62,6 +62,9 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub certificate_expiries: BTreeMap<String, Timestamp>,
+    /// Whether only the credentials and replicas that the trust root or the chain lists work.
+    #[serde(default)]
+    pub is_listing_enforced: bool,
     /// The banks' usage of their limits.
     #[serde(default)]
     pub limits: crate::LimitStatus,

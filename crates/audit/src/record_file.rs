@@ -25,7 +25,9 @@ pub struct RecordFile {
 impl RecordFile {
     /// Creates the file if necessary, and truncates it to `length` bytes.
     pub fn open_for_append(path: &Path, length: u64) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let mut options = File::options();
+        let file =
+            zledger_config::open_private_file(path, options.read(true).write(true).create(true));
         let this = Self::new(file, path, length)?;
         this.file.set_len(length).map_err(|error| add_path(path, error))?;
         Ok(this)

@@ -23,6 +23,8 @@ use zledger_client::api::MemberSets;
 use zledger_config::{ClusterFile, load_trust_root, write_json};
 use zledger_types::Genesis;
 
+use crate::escape::{EscapingWriter, Notation, escape_value};
+
 /// Several times the size of the reply to the largest batch.
 const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
 /// The exit status after a finding. Any other failure has status 1, and a usage error status 2.
@@ -136,7 +138,7 @@ pub fn load_genesis(trust_root: &Path, member_set_paths: &[PathBuf]) -> Result<G
 
 /// Runs `zledger audit`.
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = EscapingWriter::new(BufWriter::new(io::stdout().lock()), Notation::Backslash);
     let findings = match arguments.command {
         Command::VerifyProof(arguments) => proof::run(&arguments, &mut output).map(|()| Vec::new()),
         Command::VerifyReceipt(arguments) => receipts::run(&arguments, &mut output),
@@ -147,7 +149,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     output.flush()?;
     let findings = findings?;
-    findings.iter().for_each(|finding| eprintln!("finding: {finding}"));
+    findings
+        .iter()
+        .for_each(|finding| eprintln!("finding: {}", escape_value(&finding.to_string())));
     if !findings.is_empty() {
         std::process::exit(FINDING_EXIT_STATUS);
     }

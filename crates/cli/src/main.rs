@@ -10,6 +10,7 @@ mod certificate;
 mod client;
 mod demo;
 mod dev;
+mod escape;
 mod init;
 mod server;
 
@@ -17,6 +18,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::escape::{Notation, escape_lines};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -71,7 +74,7 @@ fn main() -> ExitCode {
     match run_command(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", escape_lines(&format!("{error:#}"), Notation::Backslash));
             ExitCode::FAILURE
         }
     }
@@ -86,6 +89,18 @@ fn raise_descriptor_limit() {
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    // The others write public files, such as certificates, and set the mode of each private one.
+    if !matches!(
+        arguments.command,
+        Command::Demo(_)
+            | Command::Dev(_)
+            | Command::Bench(_)
+            | Command::Init(_)
+            | Command::Certificate(_)
+            | Command::Server(_)
+    ) {
+        rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    }
     match arguments.command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Account(arguments) => client::account::run(arguments),

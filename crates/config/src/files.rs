@@ -1,8 +1,8 @@
 //! Bounded reads and atomic, durable writes of small files.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -39,6 +39,22 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
         File::open(&directory)?.sync_all()
     };
     replace_file().with_path(path)
+}
+
+/// Opens `path` with `options`, and makes it private before anything is written, also if it existed.
+/// A device or a pipe, such as `/dev/stdout`, keeps its mode.
+pub fn open_private_file(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    let file = options.mode(0o600).open(path)?;
+    let metadata = file.metadata()?;
+    if metadata.is_file() && metadata.permissions().mode() & 0o077 != 0 {
+        file.set_permissions(Permissions::from_mode(0o600))?;
+    }
+    Ok(file)
+}
+
+/// Creates or truncates the output file at `path`, with [`open_private_file`].
+pub fn create_private_file(path: &Path) -> io::Result<File> {
+    open_private_file(path, File::options().write(true).create(true).truncate(true))
 }
 
 /// Creates the directory at `path` and its missing parents, durably. A sync of a file or of its

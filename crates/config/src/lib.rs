@@ -25,7 +25,10 @@ pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
 pub use expiry::read_certificate_expiry;
-pub use files::{Access, create_directory, read_json, write_file, write_json};
+pub use files::{
+    Access, create_directory, create_private_file, open_private_file, read_json, write_file,
+    write_json,
+};
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,
     read_client_identity,

@@ -12,6 +12,14 @@ const STATUS_TONES = /** @type {const} */ ({
   rejected: "warning",
 });
 
+/** @param {string} text */
+function escapeControlCharacters(text) {
+  return text.replace(
+    /[\p{Cc}\p{Bidi_Control}]/gu,
+    (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`,
+  );
+}
+
 /** @param {LookupResult} result */
 export function createLookupResult(result) {
   const { matches, errors, searched_regions } = result;
@@ -47,8 +55,8 @@ function createTransferFields(transfer) {
     Amount: `${formatAmount(transfer.amount)} ${transfer.currency}`,
     "Debit account": createElement("code", "", transfer.debit_account),
     "Credit account": createElement("code", "", transfer.credit_account),
-    // The element keeps a right-to-left override in a bank's text from reordering its neighbors.
-    Reference: createElement("bdi", "", transfer.reference ?? MISSING),
+    // The element keeps a bank's right-to-left text from reordering its neighbors.
+    Reference: createElement("bdi", "", escapeControlCharacters(transfer.reference ?? MISSING)),
     "Recorded in": `${region}, height ${formatCount(height)}, index ${index}`,
   });
 }

@@ -25,6 +25,7 @@ type Definition<Source> = (&'static str, &'static str, fn(&Source) -> Option<f64
 const REPLICA_METRICS: &[Definition<Status>] = &[
     ("ready", "1 if the replica is caught up and knows a leader", |it| Some(it.ready.into())),
     ("leader", "1 if the replica leads", |it| Some((it.role == ReplicaRole::Leader).into())),
+    ("listing_enforced", "1 if only listed credentials and replicas work", |it| Some(it.is_listing_enforced.into())),
     ("quorum_size", "Replicas that the region needs to commit", |it| Some(it.quorum_size.into())),
     ("term", "Regional consensus term", |it| Some(it.term as f64)),
     ("height", "Last applied block", |it| Some(it.height as f64)),

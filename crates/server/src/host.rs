@@ -55,6 +55,7 @@ impl HostMonitor {
         HostStatus {
             receiving_regions: receiving.map(|link| RegionId(link.region)).collect(),
             certificate_expiries,
+            is_listing_enforced: administration.is_listing_enforced(),
         }
     }
 }

@@ -103,7 +103,8 @@ impl Process<'_> {
             peers.clone(),
             authenticator.clone(),
         )?;
-        let wan = wan::start(config, genesis, signer, senders.gateway.clone())?;
+        let wan =
+            wan::start(config, genesis, signer, authenticator.clone(), senders.gateway.clone())?;
         let ports = ServerPorts::new(senders, peer_queues, wan.clone(), marker_file);
         Ok(Transports { ports, receivers, peers, peer_network, wan, authenticator })
     }

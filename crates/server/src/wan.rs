@@ -7,9 +7,10 @@ use crossbeam_channel::Sender;
 use tokio::runtime::Runtime;
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
-use zledger_types::{Genesis, Lane, ProtocolVersion, RegionId, Signer};
-use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
+use zledger_types::{Genesis, Lane, Listing, ProtocolVersion, RegionId, Signer};
+use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
 
+use crate::authenticator::Authenticator;
 use crate::queue::Queued;
 use crate::scheduling::ThreadClass;
 
@@ -28,6 +29,7 @@ pub(crate) fn start(
     config: &ServerConfig,
     genesis: &Arc<Genesis>,
     signer: &Signer,
+    authenticator: Arc<Authenticator>,
     gateway: Sender<Queued<GatewayInput>>,
 ) -> anyhow::Result<Wan> {
     let peers = config.remote_regions.iter().map(|remote| {
@@ -49,6 +51,7 @@ pub(crate) fn start(
         listen: config.wan_address,
         region: signer.region.0,
         replica: signer.replica,
+        authenticator: Some(authenticator),
         max_version: ProtocolVersion::LATEST.0,
         peers: peers.collect::<anyhow::Result<_>>()?,
         client_tls: config.load_client_tls()?,
@@ -68,6 +71,25 @@ pub(crate) fn start(
         // The transport bounds the payloads that are not yet dropped.
         _ = gateway.send(Queued::new(GatewayInput::Wan(RegionId(region), input), None));
     })?)
+}
+
+impl Authenticate for Authenticator {
+    fn create_proof(&self) -> Vec<u8> {
+        Self::create_proof(self)
+    }
+
+    fn check_proof(
+        &self,
+        (region, replica): (u8, u8),
+        certificate: &[u8],
+        proof: &[u8],
+    ) -> Standing {
+        match self.find_listing((RegionId(region), replica), certificate, proof) {
+            Listing::Current => Standing::Current,
+            Listing::Retired => Standing::Retired,
+            Listing::Unlisted => Standing::Unlisted,
+        }
+    }
 }
 
 pub(crate) fn execute_command(wan: &Wan, command: WanCommand) {

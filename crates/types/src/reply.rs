@@ -149,6 +149,8 @@ pub struct HostStatus {
     pub receiving_regions: Vec<RegionId>,
     /// The name of each certificate or client role, and its earliest expiry in Unix milliseconds.
     pub certificate_expiries: Vec<(&'static str, u64)>,
+    /// See [`Administration::is_listing_enforced`](crate::Administration::is_listing_enforced).
+    pub is_listing_enforced: bool,
 }
 
 /// The state of the link to one other region.

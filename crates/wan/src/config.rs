@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 
-use crate::StartError;
+use crate::{Authenticate, StartError};
 
 /// Maps a certificate that TLS has verified to its (region, replica), or to `None` if it is not a
 /// replica's.
@@ -31,6 +31,8 @@ pub struct WanConfig {
     pub server_tls: rustls::ServerConfig,
     /// Extracts a peer's identity.
     pub identify: Identify,
+    /// Without one, a certificate suffices.
+    pub authenticator: Option<Arc<dyn Authenticate>>,
 }
 
 /// A remote region.

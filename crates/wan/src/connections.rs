@@ -40,6 +40,7 @@ impl AttemptId {
 #[derive(Clone, Debug)]
 pub(crate) struct Connections {
     pub remote_replica: u8,
+    pub certificate: CertificateDer<'static>,
     pub control: Connection,
     pub outbound_bulk: Connection,
     pub inbound_bulk: Connection,
@@ -58,9 +59,9 @@ impl Connections {
             peer.endpoint.connect_with(config, target.address, &target.server_name)
         });
         let connections = complete_handshakes([first?, second?, third?]).await?;
-        let remote_replica = verify_identity(peer, &connections, Some(replica))?;
+        let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
-        Ok(Self { remote_replica, control, outbound_bulk, inbound_bulk })
+        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     pub async fn accept(
@@ -70,9 +71,9 @@ impl Connections {
         let [first, second, third] =
             incoming.map(|incoming| incoming.accept_with(peer.server_config.clone()));
         let connections = complete_handshakes([first?, second?, third?]).await?;
-        let remote_replica = verify_identity(peer, &connections, None)?;
+        let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
-        Ok(Self { remote_replica, control, outbound_bulk, inbound_bulk })
+        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     /// Returns the version that the handshake selected.
@@ -92,33 +93,31 @@ async fn complete_handshakes(
     Ok(tokio::try_join!(first, second, third)?.into())
 }
 
-/// Returns the one replica of the peer region that all `connections` lead to.
+/// Returns the replica of the peer region that `connections` lead to, and its certificate. All must
+/// have the same one, because only the control connection carries the proof for it.
 fn verify_identity(
     peer: &Peer,
     connections: &[Connection; CONNECTION_COUNT],
-    mut expected_replica: Option<u8>,
-) -> Result<u8, SessionError> {
-    for connection in connections {
-        match identify_connection(peer, connection) {
-            Some((region, replica))
-                if region == peer.region
-                    && expected_replica.is_none_or(|expected| expected == replica) =>
-            {
-                expected_replica = Some(replica);
-            }
-            actual => {
-                let expected = match expected_replica {
-                    Some(replica) => format!("replica {replica} of region {}", peer.region),
-                    None => format!("a replica of region {}", peer.region),
-                };
-                return Err(SessionError::Identity { actual, expected });
-            }
+    expected_replica: Option<u8>,
+) -> Result<(u8, CertificateDer<'static>), SessionError> {
+    let [first, others @ ..] = connections.each_ref().map(get_certificate);
+    let certificate = first.filter(|first| others.iter().all(|it| it.as_ref() == Some(first)));
+    match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
+        (Some((region, replica)), Some(certificate))
+            if region == peer.region && expected_replica.is_none_or(|it| it == replica) =>
+        {
+            Ok((replica, certificate))
+        }
+        (actual, _) => {
+            let expected = match expected_replica {
+                Some(replica) => format!("replica {replica} of region {}", peer.region),
+                None => format!("a replica of region {}", peer.region),
+            };
+            Err(SessionError::Identity { actual, expected })
         }
     }
-    Ok(expected_replica.expect("the first connection sets the replica"))
 }
 
-fn identify_connection(peer: &Peer, connection: &Connection) -> Option<(u8, u8)> {
-    let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    (peer.identify)(chain.first()?)
+fn get_certificate(connection: &Connection) -> Option<CertificateDer<'static>> {
+    connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.into_iter().next()
 }

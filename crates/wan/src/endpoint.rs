@@ -15,7 +15,8 @@ use quinn::{
 use tokio::sync::{Semaphore, watch};
 
 use crate::congestion::RateControllerFactory;
-use crate::{Identify, RegionDirectory, StartError, WanConfig};
+use crate::proof::PeerIdentity;
+use crate::{Authenticate, Identify, RegionDirectory, Standing, StartError, WanConfig};
 
 /// An ALPN name is this prefix and a version. Peers without a common one fail the TLS handshake.
 pub(crate) const ALPN_PREFIX: &str = "zledger-wan/";
@@ -47,11 +48,33 @@ pub(crate) struct Peer {
     pub bandwidth_mbit: u32,
     pub directory: watch::Sender<RegionDirectory>,
     pub identify: Identify,
+    pub authenticator: Option<Arc<dyn Authenticate>>,
     pub endpoint: Endpoint,
     pub client_config: ClientConfig,
     pub server_config: Arc<ServerConfig>,
     /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
     pub delivery_budget: Arc<Semaphore>,
+}
+
+impl Peer {
+    /// Returns what follows this end's hello in a session of `version`.
+    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
+        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
+        authenticator.map_or_else(Vec::new, |it| it.create_proof())
+    }
+
+    pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
+        let PeerIdentity { replica, certificate, proof } = identity;
+        let check = |it: &Arc<dyn Authenticate>| {
+            it.check_proof((self.region, *replica), certificate, proof)
+        };
+        match self.authenticator.as_ref().map_or(Standing::Current, check) {
+            Standing::Current if self.directory.borrow().retired.contains(replica) => {
+                Standing::Retired
+            }
+            standing => standing,
+        }
+    }
 }
 
 pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
@@ -81,6 +104,7 @@ pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer
                 ..Default::default()
             }),
             identify: config.identify.clone(),
+            authenticator: config.authenticator.clone(),
             endpoint: endpoint.clone(),
             client_config,
             server_config: Arc::new(server_config),

@@ -59,6 +59,8 @@ pub(crate) enum SessionError {
     Task(#[from] tokio::task::JoinError),
     #[error("the certificate identifies (region, replica) {actual:?}, expected {expected}")]
     Identity { actual: Option<(u8, u8)>, expected: String },
+    #[error("the peer has no signing key that its region lists for replica {0}")]
+    Unlisted(u8),
     #[error("protocol violation: {0}")]
     Protocol(String),
     #[error("a message of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
@@ -92,6 +94,7 @@ impl SessionError {
             Self::Connection(TransportError(_))
             | Self::Connect(_)
             | Self::Identity { .. }
+            | Self::Unlisted(_)
             | Self::Protocol(_)
             | Self::MessageTooLarge(_)
             | Self::Unconsumed

@@ -2,13 +2,19 @@
 //!
 //! Both ends dial, repeatedly, so several attempts usually succeed at once. The end with the lower
 //! region index is the *selector*. On every attempt, the other end sends a [`Hello`]. The selector
-//! answers with its own on the attempt that it adopts, and closes the rest.
+//! answers with its own on the attempt that it adopts, and closes the rest. From version 2 on, the
+//! sender's [proof](crate::Authenticate) follows each hello on its stream.
 
 use bytes::Buf;
 use quinn::{RecvStream, SendStream};
 
 use crate::connections::Connections;
+use crate::endpoint::Peer;
 use crate::error::SessionError;
+use crate::proof::PeerIdentity;
+
+/// Room for a few thousand member sets.
+const MAX_PROOF_BYTES: usize = 4 << 20;
 
 /// One end's description of itself.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -25,13 +31,16 @@ pub(crate) struct Hello {
 impl Hello {
     const ENCODED_BYTES: usize = 24;
 
-    pub async fn write(self, mut stream: SendStream) -> Result<(), SessionError> {
-        stream.write_all(&self.encode()).await?;
+    pub async fn write(self, proof: Vec<u8>, mut stream: SendStream) -> Result<(), SessionError> {
+        stream.write_all(&[self.encode(), proof].concat()).await?;
         Ok(stream.finish()?)
     }
 
-    async fn read(mut stream: RecvStream) -> Result<Self, SessionError> {
-        Self::decode(&stream.read_to_end(Self::ENCODED_BYTES).await?)
+    /// Also returns the proof.
+    async fn read(mut stream: RecvStream) -> Result<(Self, Vec<u8>), SessionError> {
+        let mut bytes = stream.read_to_end(Self::ENCODED_BYTES + MAX_PROOF_BYTES).await?;
+        let proof = bytes.split_off(Self::ENCODED_BYTES.min(bytes.len()));
+        Ok((Self::decode(&bytes)?, proof))
     }
 
     fn encode(self) -> Vec<u8> {
@@ -57,25 +66,30 @@ pub fn reencode_hello(bytes: &[u8]) -> Option<Vec<u8>> {
 pub(crate) struct Candidate {
     pub connections: Connections,
     pub remote: Hello,
+    pub identity: PeerIdentity,
     /// At the selector, the stream on which to confirm the adoption.
     pub confirmation: Option<SendStream>,
 }
 
 impl Candidate {
     pub async fn exchange_hellos(
+        peer: &Peer,
         connections: Connections,
         local: Hello,
-        is_selector: bool,
     ) -> Result<Self, SessionError> {
+        let is_selector = peer.local_region < peer.region;
         let (confirmation, receive_stream) = if is_selector {
             let (send_stream, receive_stream) = connections.control.accept_bi().await?;
             (Some(send_stream), receive_stream)
         } else {
             let (send_stream, receive_stream) = connections.control.open_bi().await?;
-            local.write(send_stream).await?;
+            local.write(peer.create_proof(connections.get_version()), send_stream).await?;
             (None, receive_stream)
         };
-        Ok(Self { connections, remote: Hello::read(receive_stream).await?, confirmation })
+        let (remote, proof) = Hello::read(receive_stream).await?;
+        let (replica, certificate) = (connections.remote_replica, connections.certificate.clone());
+        let identity = PeerIdentity { replica, certificate, proof: proof.into() };
+        Ok(Self { connections, remote, identity, confirmation })
     }
 
     /// Returns whether this candidate should become the session, given the current one's peer.

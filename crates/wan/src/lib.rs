@@ -3,7 +3,7 @@
 //! Every replica binds an endpoint, but only a region's leader activates it. An active endpoint
 //! keeps one *session* with the active endpoint of each other region, which it finds by dialling
 //! all of that region's replicas. Both ends authenticate with TLS, and a peer speaks only for the
-//! region in its certificate.
+//! region in its certificate. The owner can require a proof besides: see [`Authenticate`].
 //!
 //! # Guarantees
 //!
@@ -31,6 +31,7 @@ mod handshake;
 mod lane;
 mod link;
 mod listener;
+mod proof;
 mod session;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub use error::StartError;
 pub use handshake::reencode_hello;
 pub use lane::{Lane, MAX_MESSAGE_BYTES, reassemble_messages};
 use link::{Link, LinkHandle};
+pub use proof::{Authenticate, Standing};
 
 /// What the transport reports to its owner.
 #[derive(Clone, Debug, Eq, PartialEq)]

@@ -17,7 +17,7 @@ use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
 use crate::listener::IncomingAttempt;
 use crate::session::{Session, SessionHandle};
-use crate::{EventHandler, Lane, LinkStatistics, WanEvent};
+use crate::{EventHandler, Lane, LinkStatistics, Standing, WanEvent};
 
 /// Without a session, the last known leader is dialled this often. Attempts overlap, because the
 /// retransmission timer of a single attempt backs off to seconds.
@@ -133,10 +133,6 @@ impl Link {
         dial_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut directory = self.peer.directory.subscribe();
         loop {
-            let is_retired = |replica| directory.borrow().retired.contains(&replica);
-            if self.get_current_peer().is_some() && self.last_leader.is_some_and(is_retired) {
-                self.reset_link(&SessionError::Replaced);
-            }
             let has_session = self.get_current_peer().is_some();
             let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
             tokio::select! {
@@ -145,7 +141,7 @@ impl Link {
                     true => self.end_session(&error),
                     false => self.reset_link(&error),
                 },
-                _ = directory.changed() => {}
+                _ = directory.changed() => self.recheck_standing(),
                 due = dial_timer.tick(), if !has_session => {
                     // The first tick after a session is late because it was not polled.
                     if self.elapsed_dial_intervals > 0 {
@@ -192,10 +188,8 @@ impl Link {
         term: u64,
         connect: F,
     ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
-        let hello = self.create_hello(term);
-        let is_selector = self.peer.local_region < self.peer.region;
-        let attempt =
-            async move { Candidate::exchange_hellos(connect.await?, hello, is_selector).await };
+        let (peer, hello) = (self.peer.clone(), self.create_hello(term));
+        let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
         async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
     }
 
@@ -204,13 +198,18 @@ impl Link {
         self.session.as_ref().filter(|_| !self.is_peer_retired).map(|session| session.remote)
     }
 
-    fn is_retired(&self, candidate: &Candidate) -> bool {
-        self.peer.directory.borrow().retired.contains(&candidate.connections.remote_replica)
+    /// Ends a session whose peer no longer has the standing with which it began.
+    fn recheck_standing(&mut self) {
+        let expected = if self.is_peer_retired { Standing::Retired } else { Standing::Current };
+        if self.session.as_ref().is_some_and(|it| self.peer.find_standing(&it.identity) != expected)
+        {
+            self.reset_link(&SessionError::Replaced);
+        }
     }
 
     /// A retired replica competes only with other retired ones, whatever its term.
-    fn is_preferred(&self, term: u64, candidate: &Candidate) -> bool {
-        match (self.is_retired(candidate), self.get_current_peer()) {
+    fn is_preferred(&self, term: u64, candidate: &Candidate, is_retired: bool) -> bool {
+        match (is_retired, self.get_current_peer()) {
             (true, Some(_)) => false,
             (true, None) => candidate.is_preferred(term, self.session.as_ref().map(|it| it.remote)),
             (false, current) => candidate.is_preferred(term, current),
@@ -223,10 +222,15 @@ impl Link {
     }
 
     fn finish_attempt(&mut self, term: u64, result: Result<Candidate, SessionError>) {
+        let result =
+            result.and_then(|candidate| match self.peer.find_standing(&candidate.identity) {
+                Standing::Unlisted => Err(SessionError::Unlisted(candidate.identity.replica)),
+                standing => Ok((candidate, standing == Standing::Retired)),
+            });
         match result {
-            Ok(candidate) if self.is_preferred(term, &candidate) => {
+            Ok((candidate, is_retired)) if self.is_preferred(term, &candidate, is_retired) => {
                 self.end_session(&SessionError::Replaced);
-                self.begin_session(term, candidate);
+                self.begin_session(term, candidate, is_retired);
             }
             Err(error) if error.needs_attention() && !self.has_logged_failure => {
                 tracing::warn!(region = self.peer.region, %error, "cannot establish a WAN session");
@@ -236,10 +240,9 @@ impl Link {
         }
     }
 
-    fn begin_session(&mut self, term: u64, candidate: Candidate) {
+    fn begin_session(&mut self, term: u64, candidate: Candidate, is_retired: bool) {
         let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
         let local_replica = self.peer.local_replica;
-        let is_retired = self.is_retired(&candidate);
         tracing::info!(
             region,
             remote_replica,

@@ -13,6 +13,7 @@ use crate::endpoint::{Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
 use crate::lane::{self, Lane, Outbox, QueuedBytes, Reassembler, Segment};
+use crate::proof::PeerIdentity;
 use crate::{EventHandler, SessionStatistics, WanEvent};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -75,6 +76,7 @@ impl SessionHandle {
 
 pub(crate) struct Session {
     pub remote: Hello,
+    pub identity: PeerIdentity,
     region: u8,
     connections: Connections,
     /// The first error of any task ends the session. Dropping the set stops them.
@@ -90,10 +92,10 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn start(peer: &Peer, local: Hello, candidate: Candidate) -> (Self, SessionHandle) {
-        let Candidate { connections, remote, confirmation } = candidate;
+        let Candidate { connections, remote, identity, confirmation } = candidate;
         let mut tasks = JoinSet::new();
         if let Some(stream) = confirmation {
-            tasks.spawn(local.write(stream));
+            tasks.spawn(local.write(peer.create_proof(connections.get_version()), stream));
         }
         let queued_bytes = Arc::<QueuedBytes>::default();
         let outboxes = Lane::ALL.map(|lane| {
@@ -126,6 +128,7 @@ impl Session {
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let session = Self {
             remote,
+            identity,
             region: peer.region,
             connections,
             tasks,

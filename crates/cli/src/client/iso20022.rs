@@ -1,6 +1,6 @@
 //! `zledger iso20022`.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -53,7 +53,8 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
     let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
-        std::fs::write(&path, &reply)
+        zledger_config::create_private_file(&path)
+            .and_then(|mut file| file.write_all(&reply))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let ReportSummary { group, transactions, .. } = summary;

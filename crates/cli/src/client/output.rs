@@ -10,15 +10,22 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use zledger_client::api::{Outcome, OutcomeStatus, Position, Reason, Uuid};
 
+use crate::escape::{Notation, escape_lines, escape_value};
+
 /// Prints `document` if `json` is set, and `text` otherwise.
 pub fn print_document(json: bool, document: &impl Serialize, text: &str) -> Result<()> {
     let output = if json { &serde_json::to_string_pretty(document)? } else { text.trim_end() };
     write_output(format!("{output}\n").as_bytes()).map(drop)
 }
 
-/// Writes `bytes` to stdout, and breaks if its reader is gone.
+/// Writes text or JSON to stdout, and breaks if its reader is gone.
 pub fn write_output(bytes: &[u8]) -> Result<ControlFlow<()>> {
-    match io::stdout().write_all(bytes) {
+    write_escaped(bytes, Notation::Backslash)
+}
+
+/// Like [`write_output`], for any format.
+pub fn write_escaped(bytes: &[u8], notation: Notation) -> Result<ControlFlow<()>> {
+    match io::stdout().write_all(escape_lines(str::from_utf8(bytes)?, notation).as_bytes()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
         result => Ok(ControlFlow::Continue(result?)),
     }
@@ -71,7 +78,8 @@ pub fn format_table<const N: usize>(
     align_columns([header.map(str::to_owned)].into_iter().chain(rows).collect())
 }
 
-fn align_columns<const N: usize>(rows: Vec<[String; N]>) -> String {
+fn align_columns<const N: usize>(mut rows: Vec<[String; N]>) -> String {
+    rows.iter_mut().flatten().for_each(|cell| *cell = escape_value(cell).into_owned());
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
     });

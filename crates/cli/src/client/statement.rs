@@ -12,7 +12,8 @@ use zledger_client::{
 };
 use zledger_iso20022::Camt053Encoder;
 
-use super::{Options, output::write_output};
+use super::{Options, output::write_escaped};
+use crate::escape::Notation;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -43,12 +44,12 @@ enum Format {
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
     let Arguments { account, from, to, direction, format } = arguments;
-    let mut encoder: Box<dyn StatementEncoder> =
+    let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
         match if options.json { Format::Json } else { format } {
-            Format::Text => Box::new(TextEncoder::default()),
-            Format::Json => Box::new(JsonEncoder::default()),
-            Format::Camt053 => Box::new(Camt053Encoder::new(Timestamp::now())),
-            Format::Csv => Box::new(CsvEncoder::default()),
+            Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
+            Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
+            Format::Camt053 => (Box::new(Camt053Encoder::new(Timestamp::now())), Notation::Xml),
+            Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
         };
     let client = options.open_owner_session(&account)?.client;
     let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
@@ -62,7 +63,9 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
         entry_count += page.entries.len();
         let mut output = Vec::new();
         page.into_lines(is_first).for_each(|line| encoder.encode_line(&line, &mut output));
-        if progress.suspend(|| write_output(&output))?.is_break() || query.cursor.is_none() {
+        if progress.suspend(|| write_escaped(&output, notation))?.is_break()
+            || query.cursor.is_none()
+        {
             progress.finish_and_clear();
             return Ok(());
         }

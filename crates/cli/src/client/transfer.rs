@@ -1,5 +1,6 @@
 //! `zledger transfer`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -181,7 +182,9 @@ async fn fetch_proof(options: &Options, arguments: ProofArguments) -> Result<()>
         eprintln!("warning: region {region} is unreachable, so the proof lacks its step");
     }
     if let Some(path) = &output {
-        std::fs::write(path, serde_json::to_string_pretty(&proof)? + "\n")
+        let text = serde_json::to_string_pretty(&proof)? + "\n";
+        zledger_config::create_private_file(path)
+            .and_then(|mut file| file.write_all(text.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let steps: Vec<_> =

@@ -1,6 +1,6 @@
 //! Issuing, rotating and revoking credentials, through signing requests and `zledger admin`.
 
-mod listing;
+pub mod listing;
 
 use std::process::Stdio;
 use std::time::Duration;

@@ -13,8 +13,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use zledger_config::{Credential, ServerConfig, get_replica_server_name, identify_replica, layout};
 use zledger_testbed::ReplicaName;
-use zledger_wan::{PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
+use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
 
+use crate::credentials::listing::{create_proof, forge_replica};
 use crate::support::{TIMEOUT, TestCluster};
 
 /// How long a refusal is observed. An accepted session starts within a few round trips.
@@ -41,8 +42,21 @@ async fn is_connection_kept(config: &ServerConfig, period: Duration) -> bool {
     timeout(period, stream.read_u8()).await.is_err()
 }
 
+/// Presents one proof, and accepts every peer.
+struct FixedProof(Vec<u8>);
+
+impl Authenticate for FixedProof {
+    fn create_proof(&self) -> Vec<u8> {
+        self.0.clone()
+    }
+
+    fn check_proof(&self, _: (u8, u8), _: &[u8], _: &[u8]) -> Standing {
+        Standing::Current
+    }
+}
+
 /// Returns whether an endpoint with `config` gets a session with `sg` within `period`.
-async fn is_session_opened(config: &ServerConfig, period: Duration) -> bool {
+async fn is_session_opened(config: &ServerConfig, max_version: u8, period: Duration) -> bool {
     let genesis = config.load_trust_root().unwrap();
     let remote = config.remote_regions.iter().find(|remote| remote.name == "sg").unwrap();
     let replica = PeerReplica {
@@ -55,7 +69,8 @@ async fn is_session_opened(config: &ServerConfig, period: Duration) -> bool {
         listen: "127.0.0.1:0".parse().unwrap(),
         region: genesis.find_region(&config.region).unwrap().0,
         replica: config.replica,
-        max_version: 1,
+        max_version,
+        authenticator: Some(Arc::new(FixedProof(create_proof(config)))),
         peers: vec![peer],
         client_tls: config.load_client_tls().unwrap(),
         server_tls: config.load_server_tls().unwrap(),
@@ -79,12 +94,15 @@ async fn replica_port_refuses_clients_and_other_regions() {
 }
 
 #[tokio::test]
-async fn region_port_refuses_clients_and_a_region_that_names_another() {
+async fn region_port_refuses_clients_unlisted_keys_and_a_region_that_names_another() {
     let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
     let config = cluster.load_config(&ReplicaName::new("fra", 0));
     let substitutes = substitute_certificates(&cluster, &config);
-    let attempts = substitutes.iter().map(|it| is_session_opened(it, OBSERVATION_PERIOD));
-    assert_eq!(futures_util::future::join_all(attempts).await, [false; 3]);
-    assert!(is_session_opened(&config, TIMEOUT).await);
+    let forgeries = [0, 1].map(|index| forge_replica(&cluster, &config, index));
+    let candidates = substitutes.iter().chain(&forgeries);
+    let attempts = (candidates.flat_map(|config| [(config, 1), (config, 2)]))
+        .map(|(config, version)| is_session_opened(config, version, OBSERVATION_PERIOD));
+    assert_eq!(futures_util::future::join_all(attempts).await, [false; 10]);
+    assert!(is_session_opened(&config, 2, TIMEOUT).await);
 }

@@ -12,6 +12,7 @@ mod backup;
 mod bench_command;
 mod checkpoints;
 mod clocks;
+mod command_output;
 mod compatibility;
 mod credentials;
 mod deployment_guide;

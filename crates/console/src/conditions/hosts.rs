@@ -105,6 +105,30 @@ pub(super) const CONDITIONS: &[Condition] = &[
                 .collect()
         }),
     },
+    // A replica that is not ready may not have executed the command yet.
+    Condition {
+        name: "ZledgerListingNotEnforced",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "max by (region) (zledger_listing_enforced \
+            and on (region, replica) zledger_ready == 1) == 0",
+        delay: "10m",
+        summary: "{{ $labels.region }} accepts credentials and replicas that its chain does not list",
+        check: Check::Ledger(|overview, _| {
+            let texts = overview.regions.iter().filter_map(|(name, replicas)| {
+                let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
+                let is_enforced =
+                    statuses.filter(|it| it.ready).map(|it| it.is_listing_enforced).max()?;
+                (!is_enforced).then(|| {
+                    format!(
+                        "{name} accepts credentials and replicas that its chain does not list; run \
+                         `zledger admin credential record-initial`."
+                    )
+                })
+            });
+            texts.collect()
+        }),
+    },
 ];
 
 /// Iterates over the certificates that expire within `min_seconds`.

@@ -127,6 +127,11 @@ pub fn list_examples() -> Vec<Example> {
         "role bank expires at",
         &[("/va/*/certificate_expiries/bank", expiry())],
     );
+    add(
+        &["ZledgerListingNotEnforced"],
+        "va accepts credentials and replicas",
+        &[("/va/*/is_listing_enforced", json!(false))],
+    );
 
     let with_clock = |field, value| {
         let clock = json!({

@@ -51,6 +51,7 @@ impl Renderer {
             memory: status.limits.memory.map(render_memory),
             storage: render_storage(status.storage),
             links: links.collect(),
+            is_listing_enforced: host.is_listing_enforced,
             certificate_expiries: expiries.collect(),
         }
     }

@@ -78,6 +78,7 @@ impl Network {
             region: id.0,
             replica: id.1,
             max_version: 2,
+            authenticator: None,
             peers: vec![PeerRegion {
                 region: 1 - id.0,
                 bandwidth_mbit: 100,

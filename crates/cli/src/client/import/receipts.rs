@@ -6,7 +6,7 @@
 use std::{
     fs::{File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -20,8 +20,10 @@ pub struct ReceiptFile(File);
 impl ReceiptFile {
     /// Opens the file, or creates it durably and readable only by its owner.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file =
-            OpenOptions::new().create(true).mode(0o600).read(true).append(true).open(path)?;
+        let file = zledger_config::open_private_file(
+            path,
+            OpenOptions::new().create(true).read(true).append(true),
+        )?;
         File::open(path.canonicalize()?.with_file_name(""))?.sync_all()?;
         Ok(Self(file))
     }

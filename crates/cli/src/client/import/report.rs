@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs::File,
     io::{self, BufWriter, Write},
 };
 
@@ -11,9 +10,10 @@ use serde::Serialize;
 use zledger_client::api::{OutcomeStatus, Position, escape_formulas};
 
 use super::{FileArguments, Item, Rows, sender::RowResult};
+use crate::escape::{EscapingWriter, Notation};
 
 pub struct Reporter {
-    output: BufWriter<Box<dyn Write>>,
+    output: BufWriter<EscapingWriter<Box<dyn Write>>>,
     is_json: bool,
 }
 
@@ -37,14 +37,20 @@ impl Reporter {
             let is_input = input_path.is_some() && path.canonicalize().ok() == input_path;
             ensure!(!is_input, "{} is both the input and an output", path.display());
         }
-        let output: Box<dyn Write> =
-            match &arguments.results {
-                Some(path) => Box::new(File::create(path).with_context(|| {
+        let output: Box<dyn Write> = match &arguments.results {
+            Some(path) => {
+                Box::new(zledger_config::create_private_file(path).with_context(|| {
                     format!("cannot create {}; nothing was sent", path.display())
-                })?),
-                None => Box::new(io::stdout().lock()),
-            };
-        Ok(Self { output: BufWriter::new(output), is_json })
+                })?)
+            }
+            None => Box::new(io::stdout().lock()),
+        };
+        let notation = match (is_json, &arguments.results) {
+            (true, _) => Notation::Backslash,
+            (false, None) => Notation::choose_for_csv_on_stdout(),
+            (false, Some(_)) => Notation::Verbatim,
+        };
+        Ok(Self { output: BufWriter::new(EscapingWriter::new(output, notation)), is_json })
     }
 
     pub fn write_results<T: Item>(mut self, rows: &Rows<T>, results: &[RowResult]) -> Result<()> {

@@ -45,7 +45,7 @@ async fn assert_treasury_is_refused(cluster: &TestCluster, treasury: &Client) {
 }
 
 /// Returns `config` with a new certificate for replica `index`, and new keys.
-fn forge_replica(cluster: &TestCluster, config: &ServerConfig, index: u8) -> ServerConfig {
+pub fn forge_replica(cluster: &TestCluster, config: &ServerConfig, index: u8) -> ServerConfig {
     let directory = cluster.get_directory().join(format!("forged-{}-{index}", config.region));
     let layout::ReplicaFiles { credential, signing_key, .. } =
         layout::ReplicaFiles::new(&directory);
@@ -66,7 +66,7 @@ async fn start_impostor(cluster: &TestCluster, replica: &ReplicaName) {
     cluster.controller.restart(replica).await.unwrap();
 }
 
-fn create_proof(config: &ServerConfig) -> Vec<u8> {
+pub fn create_proof(config: &ServerConfig) -> Vec<u8> {
     let (_, signer) = zledger_server::load_identity(config).unwrap();
     let certificate = load_certificates(&config.certificate).unwrap().remove(0);
     ReplicaProof::new(&[Arc::unwrap_or_clone(signer)], &certificate, Vec::new()).encode()
@@ -136,6 +136,17 @@ async fn peer_port_refuses_a_certificate_without_a_listed_signing_key() {
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn region_sends_nothing_to_an_impostor_at_a_remote_leaders_address() {
+    // Only the region with the lower index sees a proof before it has adopted the session.
+    for (region, impostor) in [("sg", "fra"), ("fra", "sg")] {
+        let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+        start_impostor(&cluster, &ReplicaName::new(impostor, 0)).await;
+        let expected = "no signing key that its region lists for replica 0";
+        wait_for_log(&cluster, &ReplicaName::new(region, 0), expected).await;
+    }
+}
+
 /// None of the keys in the trust root is left, and the wiped replica remembers no member set.
 #[tokio::test]
 async fn wiped_replica_with_a_rotated_key_catches_up_from_added_replicas() {
@@ -164,6 +175,9 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
     let forged = forge_initial_treasury(&cluster);
     forged.get_account(&"sg:1:1".into()).await.unwrap();
     let record = "admin credential record-initial";
+    let has_warning =
+        || String::from_utf8(cluster.run_command(&["status"]).stdout).unwrap().contains(record);
+    assert!(has_warning());
     assert!(cluster.run_failing(record).await.contains("version"));
     wait_until("version 2 is active", async || {
         cluster.run_command(&["admin", "activate-version", "2"]).status.success()
@@ -177,7 +191,9 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
     fs::rename(&path, &moved_path).unwrap();
     assert!(cluster.run_failing(record).await.contains("bank-2 would stop working"));
     fs::rename(&moved_path, &path).unwrap();
+    assert!(has_warning());
     cluster.run_text(record).await;
+    assert!(!has_warning());
 
     for is_restarted in [false, true] {
         if is_restarted {
