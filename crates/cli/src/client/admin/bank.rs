@@ -1,6 +1,6 @@
 //! `zledger admin bank`: the bank directory, of which each region has a copy.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
 
@@ -106,10 +106,17 @@ fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'stati
 async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<()> {
     let session = &administrator.session;
     let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
-    let directories = futures_util::future::join_all(reads).await.into_iter().flatten();
-    for entry in directories.flat_map(|directory| directory.banks).filter(|it| it.bank == bank) {
-        let actual = entry.home_region;
-        ensure!(actual == home, "bank {bank} already has the home region {actual}, not {home}");
+    let results = futures_util::future::join_all(reads).await;
+    let entries = results.iter().flatten().flat_map(|directory| &directory.banks);
+    if let Some(entry) = entries.clone().find(|it| it.bank == bank && it.home_region != home) {
+        bail!("bank {bank} already has the home region {}, not {home}", entry.home_region);
+    }
+    // The command that first added the bank has made this check in every region.
+    let is_added = entries.clone().any(|entry| entry.bank == bank);
+    for (region, result) in session.cluster.regions.keys().zip(&results) {
+        if let (false, Err(error)) = (is_added, result) {
+            bail!("cannot check whether {region} has another home region for bank {bank}: {error}");
+        }
     }
     Ok(())
 }

@@ -86,8 +86,10 @@ async fn added_bank_works_in_every_region_under_load() {
         assert_eq!(events.len(), 3, "expected a credit, a hold and its release: {events:?}");
     }
     assert_eq!(cluster.run_text("events 900").await.matches(ACCOUNTS[1]).count(), 3);
-    // There is no report before the first checkpoint.
-    cluster.wait_for_checkpoint("sg", |_| true).await;
+    // A region has no report before it learns of the first checkpoint, which a restart can delay.
+    for region in REGIONS {
+        cluster.wait_for_checkpoint(region, |_| true).await;
+    }
     assert!(cluster.run_text("reconcile --bank 900 --credential auditor").await.contains("900"));
     assert!(cluster.run_text("admin bank list").await.contains("NEWBDEFFXXX"));
     for (command, reason) in [
@@ -100,4 +102,15 @@ async fn added_bank_works_in_every_region_under_load() {
     cluster.run_json("audit export --cluster cluster.json --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn bank_gets_no_second_home_region_while_the_first_does_not_answer() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.run_text("admin bank add 900 --home fra --region fra").await;
+    cluster.controller.pause(&ReplicaName::new("fra", 0)).await.unwrap();
+    let output = cluster.run_failing("admin bank add 900 --home sg --region sg --timeout 2").await;
+    assert!(output.contains("cannot check whether fra has another home region"), "{output}");
+    let directory = cluster.get_client("operator").get_directory("sg").await.unwrap();
+    assert!(directory.banks.iter().all(|entry| entry.bank != 900));
 }
