@@ -91,3 +91,23 @@ One run of `zledger bench scenarios/flapping.toml` with a release build, at a lo
 The baseline p99 was 345 to 385 ms and the load generator's own p99 delay while the links hovered
 was 338 to 627 ms, so the ratios say little about the ledger. They need a run on an idle machine.
 The hold age and the drain time both follow the 30 s flush interval of an autonomous link.
+
+## Clients that are idle, slow or gone
+
+| Fault | Fix | 0.1.0 | Now |
+|---|---|---|---|
+| 1,100 idle TCP connections | A full pool of handshakes evicts instead of waiting | The next client waited 5.8 s | 15 to 31 ms; 26 to 72 ms with 5,000; 46 to 102 ms with none |
+| 24 resends of 3,000 scattered ids, whose clients leave after 0.1 s | The handler has its own task, and checks a flag before each block | 4.3 s of CPU in the next 3 s | 0.1 s, as when idle |
+| 64 camt.053 streams that are not read | A write timeout of 30 s | 1,464 MiB and the bank's whole share, still held after 65 s | The share is free after 30 s. Memory fell from 1,658 to 944 MiB by 65 s |
+
+One run each, of one replica with 1.5 million transfers on a busy machine, over HTTP/1.1. The new
+binary was a dev build.
+
+- Evicting the oldest handshake at once would make a burst of real clients evict itself. So one that
+  has sent its ClientHello is kept for 1 s, and the busiest source address loses first.
+- hyper does not poll a body while the client's window is closed, so a body cannot time itself out.
+  Closing the connection would fail the other streams on it. The stream's task is dropped instead.
+- Dropping a cancelled handler at once frees its permit while the node still queues its work. It is
+  dropped at its next wake-up. A handler that blocks its thread never saw the closed connection,
+  because hyper polled both in one task.
+- A stream still holds about 25 MiB until its timeout, so one bank can keep 1.6 GiB in use.

@@ -87,3 +87,24 @@ new term still detects a divergence.
 ## After direct writes
 
 The log's write path changed ([direct-writes.md](direct-writes.md)), so a smaller test was repeated on three machines, each with one region of three replicas and eight clients. All replicas of a region lost their unsynced writes at once, under load, and their markers were removed. All 7,841, 13,973 and 9,456 acknowledged transfers were then found at their heights. It had no control without `fdatasync`.
+
+## A test that fails without the sync
+
+A power loss that keeps direct writes cannot show a missing `fdatasync`. The cluster test `sync`
+preloads a C library instead. It copies each write to a log segment, and publishes the copy only when
+a sync that started after the write has returned. At each acknowledgement, the test requires the
+transfer's reference in the copies of a majority. Syncs start 100 ms late on two of three replicas, in
+each combination, so every majority needs a late one. A slow machine can hide a fault from this test,
+but cannot fail a correct build. Blocking the syncs and waiting for no reply would have shown only
+that some sync is awaited, not that it covers the entry.
+
+| Throwaway change | Three replicas | One replica, through a segment's seal |
+|---|---|---|
+| No sync | Fails | Fails |
+| No sync of the batch that seals a segment | Passes; it seals none | Fails |
+| The sync precedes the write | Fails | Fails |
+| `Persisted` is sent before the sync | Fails | Fails |
+| A follower acknowledges before its sync | Fails | Passes; it has none |
+| The leader counts its own unsynced entries | Fails | Fails |
+
+It does not check the syncs of votes or of directories; the simulator does.

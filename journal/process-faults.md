@@ -76,3 +76,16 @@ scenario measures that.
   documented bound. The tests set 15 s to save time, and passed with the default too.
 - **Checkpoints from two replicas differ** in `note`, which each replica signs itself. The comparison
   now omits that field.
+
+## One failure of `added_bank_works_in_every_region_under_load`
+
+Its output was not kept, and 193 reruns passed. **Its cause is not established.** The test of release
+0.1 also passed 180 runs on one busy core, 151 with random processes paused for up to 2.5 s, and 159
+with random delays in each thread's wake-ups, reads and writes. Reading it showed two races:
+
+| Race | Forced by | Result | Fix |
+|---|---|---|---|
+| The test waits for a checkpoint in `sg` only, and `reconcile` also reads `fra`, which it has just restarted | Restarting `fra` before the first checkpoint, outside the test | `fra` had none in 4 of 22 runs of 0.1, which only warns. Now that an unchecked region fails `reconcile`, 5 of 8 runs failed | The test waits in both regions. Its assertions are unchanged |
+| `admin bank add` skipped a region that did not answer when it checked the home region | Pausing `fra`, in a new test | The bank would get a second home region, and the test expects a refusal. It takes a stall of 10 s | The command fails and names the region |
+
+Only the second can fail the test of 0.1, as can any stall beyond the commands' timeout of 10 s.

@@ -72,6 +72,18 @@ A fixed latency threshold makes the leadership circulate when all disks are slow
 without the leader, so the commit latency already measures their disks, and the leader compares its
 own write with that. No message was added.
 
+## A failed sync outlasts the process
+
+The replica exited with status 1, and the unit restarted it a second later on the same disk. A distinct
+status stops that, but not a reboot. A record on the failed disk may be lost, and one in `/run` is, so
+a third goes next to the signing key. It is written inside the disk layer, by the thread whose call
+failed, which then ends the process. Deciding later, from the actor's error, would miss an error that
+a caller handles, and would lose to a concurrent restart or SIGTERM. It would also stop a replica for
+good over a lack of descriptors, which has the same error kind.
+
+Running on to report the cause as a metric was rejected: a process that has lost its disk should do
+nothing more. The alert is that of any stopped replica.
+
 ## Measurements
 
 Single runs of a development build, on a 32-core machine shared with compile jobs.
