@@ -12,6 +12,7 @@ use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
 use super::admission::RecentKeys;
 use super::intake::{Intake, MAX_SMALL_WEIGHT};
 use super::pacer::Pacer;
+use super::repeat_filter::RepeatFilter;
 use super::seal_timer::{SealTimer, Unsealed};
 use super::{AssignedPositions, Submission, SubmitError};
 
@@ -73,6 +74,7 @@ pub(super) struct Batcher {
     keys: RecentKeys,
     /// The block of the last member command, which outdates the check of any other.
     member_command_height: u64,
+    repeats: RepeatFilter,
     intake: Intake,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
@@ -91,6 +93,7 @@ impl Batcher {
             region,
             keys: RecentKeys::new(last_height),
             member_command_height: 0,
+            repeats: RepeatFilter::default(),
             intake,
             are_submissions_paused: false,
             time_ms: Some(0),
@@ -102,12 +105,16 @@ impl Batcher {
         }
     }
 
+    /// Ignores a second copy of a submission.
     pub fn push_submission(
         &mut self,
         origin: Origin,
         submission: Submission,
         now: Now,
     ) -> Result<(), SubmitError> {
+        if !self.repeats.record_origin(origin) {
+            return Ok(());
+        }
         self.intake.push_submission(origin, submission, now)
     }
 

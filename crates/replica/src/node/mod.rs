@@ -18,6 +18,7 @@ mod peak_schedule;
 mod pending;
 mod proposal;
 mod reads;
+mod repeat_filter;
 mod resumption;
 mod seal_timer;
 

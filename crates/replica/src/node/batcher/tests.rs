@@ -87,3 +87,18 @@ fn alarm_refuses_the_submissions_that_were_checked_before_it() {
         assert_eq!(blocks[0].requests.len(), usize::from(covered_height > LAST_HEIGHT));
     }
 }
+
+#[test]
+fn second_copy_of_a_refused_submission_is_not_ordered() {
+    let mut batcher = create_batcher();
+    // The stale lookup stands for any refusal that a later copy would not get.
+    for (origin, covered_height, expected_count) in
+        [((1, 7), 0, 0), ((1, 7), LAST_HEIGHT, 0), ((2, 7), LAST_HEIGHT, 1), ((1, 1 << 40), 12, 1)]
+    {
+        let id = origin.0 + 2 * u8::from(origin.1 > 7);
+        let submission = Submission { covered_height, requests: create_requests(id..id + 1) };
+        _ = batcher.push_submission(origin, submission, NOW);
+        let (blocks, _) = batcher.build_round(13, NOW);
+        assert_eq!(blocks[0].requests.len(), expected_count, "{origin:?}");
+    }
+}
