@@ -59,8 +59,8 @@ unanimous anyway.
 
 The cost: with the restored region and only one other, checkpoints wait. Transfers do not.
 
-The simulator's planted bug, which hides the restore, gave two values for one checkpoint in 6 of 60 seeds
-of 3 x 7 that have a restore.
+The simulator's planted bug, which hides the restore, gave two values for one checkpoint in 11 of 60 seeds
+of 3 x 7 that plan a restore. Without the bug, 301 seeds of all sizes passed.
 
 ## What else a restore forgets
 
