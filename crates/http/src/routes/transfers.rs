@@ -12,7 +12,7 @@ use zledger_api::{
     self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, RegionName, Uuid,
 };
 use zledger_types::{
-    BankId, Genesis, Principal, RegionId, ServiceError, TransferId, TransferRecord,
+    AccountIdError, BankId, Genesis, Principal, RegionId, ServiceError, TransferId, TransferRecord,
 };
 
 use super::{BatchQuery, Caller, Shared, Writer};
@@ -174,7 +174,9 @@ impl Selector {
         let genesis = validator.genesis.clone();
         let find_region = |name| {
             let region = genesis.find_region(name);
-            region.ok_or_else(|| Error::for_invalid_field("source_region", name, "unknown region"))
+            region.ok_or_else(|| {
+                Error::for_invalid_field("source_region", name, AccountIdError::UnknownRegion)
+            })
         };
         let source = source_region.map(find_region).transpose()?;
         let sender = validator.resolve_sender(bank)?;
