@@ -70,6 +70,16 @@ groups:
             Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}
           runbook: docs/runbook.md#zledgerreplicalag
 
+      - alert: ZledgerUpgradeIncomplete
+        expr: >-
+          max by (region) (zledger_protocol_version) < max by (region) (zledger_max_protocol_version)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} is still at protocol version {{ $value }}
+          runbook: docs/runbook.md#zledgerupgradeincomplete
+
       - alert: ZledgerLinkAutonomous
         expr: >-
           max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)

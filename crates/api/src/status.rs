@@ -49,6 +49,14 @@ pub struct Status {
     pub checkpoint_age_ms: Option<u64>,
     /// The checkpoint at which accounts of other regions are read, or 0.
     pub readable_checkpoint: u64,
+    /// The region's active protocol version.
+    #[serde(default = "crate::admin::get_first_protocol_version")]
+    #[schema(maximum = 255)]
+    pub protocol_version: u8,
+    /// The highest protocol version that the replica's release supports.
+    #[serde(default = "crate::admin::get_first_protocol_version")]
+    #[schema(maximum = 255)]
+    pub max_protocol_version: u8,
     /// Conditions that need an operator.
     pub alarms: Vec<Alarm>,
     /// The link to each other region.

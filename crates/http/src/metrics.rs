@@ -33,6 +33,8 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("checkpoint", "Latest checkpoint", |it| Some(it.checkpoint as f64)),
     ("checkpoint_age_seconds", "Age of the latest checkpoint", |it| it.checkpoint_age_ms.map(convert_ms)),
     ("readable_checkpoint", "Checkpoint of remote reads", |it| Some(it.readable_checkpoint as f64)),
+    ("protocol_version", "Active protocol version", |it| Some(it.protocol_version.into())),
+    ("max_protocol_version", "Highest supported protocol version", |it| Some(it.max_protocol_version.into())),
     ("alarms", "Active alarms", |it| Some(it.alarms.len() as f64)),
     ("clock_time_seconds", "The region's time", |it| Some(it.clock.as_ref()?.time.as_millisecond() as f64 / 1000.0)),
     ("clock_skew_seconds", "Own clock minus the voters' median", |it| Some(it.clock.as_ref()?.skew_ms? as f64 / 1000.0)),

@@ -130,6 +130,8 @@ pub struct ReplicaStatus {
     pub checkpoint: u64,
     /// The checkpoint at which remote accounts are read.
     pub readable_checkpoint: u64,
+    /// The region's active version.
+    pub protocol_version: crate::ProtocolVersion,
     /// One row for each other region.
     pub links: Vec<LinkStatus>,
     /// At most one for each region, which can be this region.

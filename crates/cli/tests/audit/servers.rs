@@ -93,6 +93,7 @@ impl Backend for ChainBackend {
             has_background_work: false,
             checkpoint: served.chain.checkpoints.len() as u64,
             readable_checkpoint: 0,
+            protocol_version: zledger_types::ProtocolVersion::LATEST,
             links: Vec::new(),
             alarms: served.alarms.clone(),
             clock: Default::default(),

@@ -65,6 +65,29 @@ pub(super) const CONDITIONS: &[Condition] = &[
             (status.ready && seconds > max_seconds).then(|| format!("lags by {seconds:.0} s."))
         }),
     },
+    Condition {
+        name: "ZledgerUpgradeIncomplete",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "max by (region) (zledger_protocol_version) \
+            < max by (region) (zledger_max_protocol_version)",
+        delay: "10m",
+        summary: "{{ $labels.region }} is still at protocol version {{ $value }}",
+        check: Check::Ledger(|overview, _| {
+            let texts = overview.regions.iter().filter_map(|(name, replicas)| {
+                let statuses = || replicas.iter().filter_map(|replica| replica.status.as_ref());
+                let active = statuses().map(|status| status.protocol_version).max()?;
+                let supported = statuses().map(|status| status.max_protocol_version).max()?;
+                (active < supported).then(|| {
+                    format!(
+                        "{name} is still at protocol version {active}. Once everything is \
+                         upgraded, run `zledger admin activate-version {supported}`."
+                    )
+                })
+            });
+            texts.collect()
+        }),
+    },
 ];
 
 fn format_count(summary: &RegionSummary) -> String {

@@ -64,6 +64,8 @@ pub fn list_examples() -> Vec<Example> {
         "refusal_counts": {},
     });
     add(&["ZledgerBankNearLimit"], "max_accounts is used by bank 7", &[("/sg/*/limits", limits)]);
+    let inactive = [("/va/*/protocol_version", json!(1))];
+    add(&["ZledgerUpgradeIncomplete"], "va is still at protocol version 1", &inactive);
 
     let link = "ZledgerLinkAutonomous";
     let with_outage = |edits: &[Edit]| {

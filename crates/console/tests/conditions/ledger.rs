@@ -20,7 +20,7 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         "region": region, "replica": replica, "leader": 0, "term": 1, "height": 9,
         "role": if replica == 0 { "leader" } else { "follower" },
         "quorum_size": 2, "head_age_ms": 20, "ready": true, "has_background_work": false,
-        "members": [0, 1, 2], "is_listing_enforced": true,
+        "members": [0, 1, 2], "protocol_version": 2, "max_protocol_version": 2, "is_listing_enforced": true,
         "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [],
         "certificate_expiries": {"replica": "1971-01-01T00:00:00Z"},
         "storage": {

@@ -2,8 +2,8 @@
 
 use zledger_api as api;
 use zledger_types::{
-    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, RegionSettings,
-    ReplicaStatus, StorageStatus, TimeSource,
+    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
+    RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
 };
 
 use super::{Renderer, convert_time, encode_base64};
@@ -45,6 +45,8 @@ impl Renderer {
             checkpoint: status.checkpoint,
             checkpoint_age_ms: status.checkpoint_age_ms,
             readable_checkpoint: status.readable_checkpoint,
+            protocol_version: status.protocol_version.0,
+            max_protocol_version: ProtocolVersion::LATEST.0,
             alarms,
             clock: Some(render_clock(status.clock)),
             limits: render_limit_status(&status.limits),

@@ -59,6 +59,7 @@ impl<P: Ports> Service<P> {
             has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
+            protocol_version: view.administration.protocol_version,
             storage: context.health.get_status(now.monotonic_ms()),
             limits: context.limiter.get_status(now),
             links: self.list_links(&view, head.as_ref(), clock.unix_ms),

@@ -151,6 +151,7 @@ impl Backend for MemoryBackend {
             limits: Default::default(),
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
+            protocol_version: zledger_types::ProtocolVersion::LATEST,
             links: vec![link],
             alarms: state.alarms.clone(),
             clock: Default::default(),
