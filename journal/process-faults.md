@@ -86,6 +86,6 @@ with random delays in each thread's wake-ups, reads and writes. Reading it showe
 | Race | Forced by | Result | Fix |
 |---|---|---|---|
 | The test waits for a checkpoint in `sg` only, and `reconcile` also reads `fra`, which it has just restarted | Restarting `fra` before the first checkpoint, outside the test | `fra` had none in 4 of 22 runs of 0.1, which only warns. Now that an unchecked region fails `reconcile`, 5 of 8 runs failed | The test waits in both regions. Its assertions are unchanged |
-| `admin bank add` skipped a region that did not answer when it checked the home region | Pausing `fra`, in a new test | The bank would get a second home region, and the test expects a refusal. It takes a stall of 10 s | The command fails and names the region |
+| `admin bank add` skipped a region that did not answer when it checked the home region | Pausing `fra` | In 0.1 the bank got a second home region, and the test expects a refusal. It takes a stall of 10 s | The command fails and names the region |
 
 Only the second can fail the test of 0.1, as can any stall beyond the commands' timeout of 10 s.
