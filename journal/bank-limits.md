@@ -53,3 +53,14 @@ equals. The queues' rule needs neither: a bank may recently have used as much as
 an eighth of what is free, keeps the promise that local transfers continue below `min_available_bytes`:
 at 1 GiB it allows each bank 290 writes/s. A floor of a quarter would let a flood push a disk with
 1.2 GiB below that limit, which refuses every bank's cross-region transfers.
+
+## Unread streams
+
+`checks/isolation/run` found that a write timeout does not protect a memory cap: within the timeout, 64
+unread streams and abandoned resends took a replica to 1,751 MiB. With pages that halve for each further
+stream of a credential, the peak was 532 MiB. The check's first cap, 512 MiB, is below that, and it is
+now 768 MiB.
+
+A wrong guess was that the resends held the rest. Letting each bank run only one large read of old
+blocks at a time gave peaks of 549 to 672 MiB in four runs, and was dropped. Its effect on latency could
+not be told from the noise, at load averages of 120 to 200 on 32 cores.

@@ -34,6 +34,10 @@ impl<Key: Copy + Ord> FairPool<Key> {
         Arc::new(Self { capacity, usage })
     }
 
+    pub fn count_held_units(&self, client: Key) -> usize {
+        self.usage.lock().by_client.get(&client).copied().unwrap_or(0)
+    }
+
     /// Returns `None` if `client` would hold more than is free.
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
         let Usage { total, by_client } = &mut *self.usage.lock();

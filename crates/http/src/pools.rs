@@ -41,6 +41,11 @@ impl Pools {
         }
     }
 
+    /// Returns how many feed and statement requests `principal` has in flight, streams included.
+    pub fn count_activity_requests(&self, principal: Principal) -> usize {
+        self.activity.count_held_units(principal)
+    }
+
     /// Returns `None` if `principal` has used its share of the route's pool.
     pub fn try_acquire(
         &self,

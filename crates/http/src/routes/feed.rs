@@ -80,7 +80,8 @@ pub(crate) async fn get_events<B: Backend>(
     }
     let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
     let start = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
-    let limit = validate_limit(query.limit, is_paged)?;
+    let request_count = service.pools.count_activity_requests(principal);
+    let limit = validate_limit(query.limit, is_paged, request_count)?;
     check_position(&*service.backend, start).await?;
     let reader = FeedReader {
         service: service.clone(),

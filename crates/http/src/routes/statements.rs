@@ -77,7 +77,8 @@ pub(crate) async fn get_account_statement<B: Backend>(
         StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
         StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
     };
-    let limit = validate_limit(parameters.limit, create_encoder.is_none())?;
+    let request_count = service.pools.count_activity_requests(principal);
+    let limit = validate_limit(parameters.limit, create_encoder.is_none(), request_count)?;
     let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
     let cursor = match cursor_text {
         None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
