@@ -43,6 +43,9 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// Whether a snapshot, index merge or mirror catch-up is in progress.
     pub has_background_work: bool,
+    /// The incoming holds and outcomes per second that the leader's pacer allows. Only the leader
+    /// has it.
+    pub pacer_rate: Option<u64>,
     /// The number of the latest checkpoint that the replica knows, or 0.
     pub checkpoint: u64,
     /// The age of that checkpoint in milliseconds.
@@ -188,6 +191,8 @@ pub struct Link {
     pub is_receiving: Option<bool>,
     /// Outgoing transfers that are not yet final: `sent_count - resolved_count`.
     pub buffered_count: u64,
+    /// The closed parcels that store them. Release 0.1.0 does not report it.
+    pub buffered_parcel_count: Option<u64>,
     /// The sums of their amounts, as of the last sealed block.
     #[serde(default)]
     pub buffered_amounts: BTreeMap<Currency, Amount>,

@@ -34,6 +34,7 @@ mod render;
 mod routes;
 mod service;
 mod throttle;
+mod usage;
 mod validate;
 mod write_timeout;
 
@@ -42,4 +43,5 @@ pub use cancellation::is_request_cancelled;
 pub use handshakes::{HandshakeListener, PendingConnection};
 pub use listener::{Identify, ServeOptions, create_router, serve, serve_until};
 pub use metrics::Metrics;
+pub use usage::HostCpuTime;
 pub use write_timeout::WRITE_TIMEOUT;

@@ -1,7 +1,8 @@
 //! Prometheus metrics. Each role gets those of the status that it may read.
 //!
 //! Every series has the labels `region` and `replica`, so that the alert rules depend on no label
-//! of the scrape configuration. Apart from the request metrics, each is a field of the status.
+//! of the scrape configuration. Apart from those of requests and of resource usage, each is a
+//! field of the status.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -14,6 +15,8 @@ use prometheus::{
     TextEncoder, core::Collector, exponential_buckets,
 };
 use zledger_api::{LimitStatus, LimitUsage, Link, LinkMode, ReplicaRole, Status, TimeSource};
+
+use crate::usage::Usage;
 
 pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -33,6 +36,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("checkpoint", "Latest checkpoint", |it| Some(it.checkpoint as f64)),
     ("checkpoint_age_seconds", "Age of the latest checkpoint", |it| it.checkpoint_age_ms.map(convert_ms)),
     ("readable_checkpoint", "Checkpoint of remote reads", |it| Some(it.readable_checkpoint as f64)),
+    ("pacer_rate_per_second", "Incoming holds and outcomes that the leader's pacer allows", |it| Some(it.pacer_rate? as f64)),
     ("protocol_version", "Active protocol version", |it| Some(it.protocol_version.into())),
     ("max_protocol_version", "Highest supported protocol version", |it| Some(it.max_protocol_version.into())),
     ("alarms", "Active alarms", |it| Some(it.alarms.len() as f64)),
@@ -58,6 +62,7 @@ const LINK_METRICS: &[Definition<Link>] = &[
     ("link_rtt_seconds", "Median round trip", |it| it.rtt_ms.map(|ms| convert_ms(ms.into()))),
     ("link_receiving", "1 if the leader receives datagrams from the peer", |it| it.is_receiving.map(f64::from)),
     ("link_buffered_transfers", "Outgoing transfers not yet final", |it| Some(it.buffered_count as f64)),
+    ("link_buffered_parcels", "Closed parcels that store those transfers", |it| Some(it.buffered_parcel_count? as f64)),
     ("link_max_buffered_transfers", "Backlog at which new transfers are refused", |it| Some(it.max_buffered_count as f64)),
     ("link_oldest_held_age_seconds", "Age of the oldest hold, or 0", |it| Some(it.oldest_held_age_ms.map_or(0.0, convert_ms))),
     ("link_sent_transfers_total", "Outgoing transfers held", |it| Some(it.sent_count as f64)),
@@ -66,6 +71,20 @@ const LINK_METRICS: &[Definition<Link>] = &[
     ("link_received_transfers_total", "Incoming transfers decided", |it| Some(it.received_count as f64)),
     ("link_autonomous_entries_total", "Entries into autonomous mode", |it| Some(it.autonomous_entries as f64)),
     ("link_drain_limit_transfers_per_second", "The operator's limit on incoming transfers", |it| Some(it.drain_limit?.transfers_per_second.into())),
+];
+
+#[rustfmt::skip]
+const USAGE_METRICS: &[Definition<Usage>] = &[
+    ("process_cpu_user_seconds_total", "CPU time in user mode", |it| it.user_seconds),
+    ("process_cpu_system_seconds_total", "CPU time in kernel mode", |it| it.system_seconds),
+    ("process_start_since_boot_seconds", "Start of the process after the host's boot", |it| it.start_seconds),
+    ("process_peak_resident_bytes", "Highest resident set size", |it| it.peak_resident_bytes),
+    ("process_disk_read_bytes_total", "Bytes read from a device, not from the page cache", |it| it.disk_read_bytes),
+    ("process_disk_written_bytes_total", "Bytes written directly, or made dirty in the page cache", |it| it.disk_written_bytes),
+    ("process_read_calls_total", "Calls of read, readv, pread and preadv", |it| it.read_call_count),
+    ("process_write_calls_total", "Calls of write, writev, pwrite and pwritev", |it| it.write_call_count),
+    ("host_cpu_seconds_total", "Time of all of the host's CPUs, in any state", |it| Some(it.host?.total_seconds)),
+    ("host_cpu_steal_seconds_total", "The part of it that the hypervisor withheld", |it| Some(it.host?.steal_seconds)),
 ];
 
 fn convert_ms(milliseconds: u64) -> f64 {
@@ -121,15 +140,21 @@ impl Metrics {
 
     /// Encodes the request metrics and the values of `status` in the Prometheus text format.
     pub fn encode_text(&self, status: &Status) -> String {
-        self.try_encode_text(status).expect("the definitions are valid")
+        self.encode_text_with_usage(status, &Usage::default())
     }
 
-    fn try_encode_text(&self, status: &Status) -> prometheus::Result<String> {
+    pub(crate) fn encode_text_with_usage(&self, status: &Status, usage: &Usage) -> String {
+        self.try_encode_text(status, usage).expect("the definitions are valid")
+    }
+
+    fn try_encode_text(&self, status: &Status, usage: &Usage) -> prometheus::Result<String> {
         let registry = Registry::new_custom(Some("zledger".into()), None)?;
         registry.register(Box::new(self.requests.clone()))?;
         registry.register(Box::new(self.request_durations.clone()))?;
         registry.register(Box::new(self.transfer_durations.clone()))?;
         let families = [
+            self.collect_scalars(REPLICA_METRICS, status)?,
+            self.collect_scalars(USAGE_METRICS, usage)?,
             self.collect_status(status)?,
             self.collect_links(status)?,
             self.collect_limits(status)?,
@@ -140,10 +165,18 @@ impl Metrics {
         TextEncoder::new().encode_to_string(&registry.gather())
     }
 
-    fn collect_status(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
-        let scalars = REPLICA_METRICS.iter().map(|&(name, help, get_value)| {
-            self.build_family(name, help, [], get_value(status).map(|value| ([], value)))
+    fn collect_scalars<Source>(
+        &self,
+        definitions: &[Definition<Source>],
+        source: &Source,
+    ) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let scalars = definitions.iter().map(|&(name, help, get_value)| {
+            self.build_family(name, help, [], get_value(source).map(|value| ([], value)))
         });
+        scalars.collect()
+    }
+
+    fn collect_status(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
         let alarms = status.alarms.iter().map(|it| ([it.kind.as_str(), it.region.as_str()], 1.0));
         let help = "1 for each alarm, with the region that it is about";
         let alarms = self.build_family("alarm", help, ["kind", "subject"], alarms);
@@ -151,7 +184,7 @@ impl Metrics {
         let expiries = expiries.map(|(name, time)| ([name.as_str()], time.as_second() as f64));
         let (name, help) =
             ("certificate_expiry_timestamp_seconds", "End of a certificate's validity");
-        scalars.chain([alarms, self.build_family(name, help, ["certificate"], expiries)]).collect()
+        Ok(vec![alarms?, self.build_family(name, help, ["certificate"], expiries)?])
     }
 
     fn collect_limits(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {

@@ -54,6 +54,8 @@ pub(crate) struct Context {
     pub is_waiting_for_regions: AtomicBool,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
+    /// The holds and outcomes per second that the pacer allowed when this replica last led.
+    pub pacer_rate: AtomicU64,
     /// The head of the last executed seal.
     pub executed_head: Mutex<Option<Head>>,
     /// The highest head that this replica certified as a leader.

@@ -101,6 +101,7 @@ impl<P: Ports> Replica<P> {
             round_trips_ms: Mutex::default(),
             executed_head: Mutex::default(),
             certified_head: Mutex::default(),
+            pacer_rate: 0.into(),
             is_idle: false.into(),
             delta_row_count: 0.into(),
             is_snapshot_postponed: false.into(),

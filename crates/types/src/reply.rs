@@ -126,6 +126,8 @@ pub struct ReplicaStatus {
     pub waiting_for: Option<String>,
     /// Whether a snapshot, index merge or mirror catch-up is in progress.
     pub has_background_work: bool,
+    /// On the leader, the holds and outcomes per second that the pacer allows.
+    pub pacer_rate: Option<u64>,
     /// The number of the latest checkpoint.
     pub checkpoint: u64,
     /// The checkpoint at which remote accounts are read.
@@ -172,6 +174,8 @@ pub struct LinkStatus {
     pub refunded_count: u64,
     /// The number of the region's holds that were credited or refused.
     pub received_count: u64,
+    /// The number of closed parcels that contain an unresolved hold.
+    pub buffered_parcel_count: u64,
     /// The age of the oldest unresolved hold.
     pub oldest_held_age_ms: Option<u64>,
     /// The sums of the unresolved holds at the last executed seal, in minor units.

@@ -91,6 +91,7 @@ impl Backend for ChainBackend {
             head_age_ms: Some(40),
             checkpoint_age_ms: Some(1500),
             has_background_work: false,
+            pacer_rate: None,
             checkpoint: served.chain.checkpoints.len() as u64,
             readable_checkpoint: 0,
             protocol_version: zledger_types::ProtocolVersion::LATEST,

@@ -42,6 +42,7 @@ impl Renderer {
             ready: status.waiting_for.is_none(),
             waiting_for: status.waiting_for,
             has_background_work: status.has_background_work,
+            pacer_rate: status.pacer_rate,
             checkpoint: status.checkpoint,
             checkpoint_age_ms: status.checkpoint_age_ms,
             readable_checkpoint: status.readable_checkpoint,
@@ -136,6 +137,7 @@ fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
         blocked_by: None,
         rtt_ms: link.rtt_ms,
         buffered_count: link.sent_count.saturating_sub(link.resolved_count),
+        buffered_parcel_count: Some(link.buffered_parcel_count),
         is_receiving,
         buffered_amounts: amounts
             .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))

@@ -22,6 +22,7 @@ use crate::{
     openapi::Description,
     render::encode_json,
     service::Service,
+    usage::Usage,
 };
 
 /// Reads this replica's own state.
@@ -37,12 +38,19 @@ pub(crate) async fn get_status<B: Backend>(
     encode_json(&read_status(&service, &identity))
 }
 
+/// These routes also answer a credential that no operator has recorded.
+fn is_active<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> bool {
+    service.backend.get_administration().get_credential_status(identity) == CredentialStatus::Active
+}
+
+fn is_privileged<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> bool {
+    matches!(identity.principal, Principal::Operator | Principal::Auditor)
+        && is_active(service, identity)
+}
+
 /// Returns the status without what `identity` may not see.
 fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> api::Status {
-    // These routes also answer a credential that no operator has recorded.
-    let credential_status = service.backend.get_administration().get_credential_status(identity);
-    let shows_transfers = credential_status == CredentialStatus::Active
-        && matches!(identity.principal, Principal::Operator | Principal::Auditor);
+    let shows_transfers = is_privileged(service, identity);
     let mut status = service.get_status(shows_transfers);
     status.mark_blocked_links();
     if !shows_transfers {
@@ -52,7 +60,7 @@ fn read_status<B: Backend>(service: &Service<B>, identity: &ClientIdentity) -> a
             Principal::Treasury => Some(BankId::TREASURY),
             _ => None,
         };
-        let own_bank = own_bank.filter(|_| credential_status == CredentialStatus::Active);
+        let own_bank = own_bank.filter(|_| is_active(service, identity));
         let own_number = own_bank.map(|bank| bank.to_string());
         status.limits.banks.retain(|number, _| Some(number) == own_number.as_ref());
     }
@@ -69,7 +77,8 @@ pub(crate) async fn get_metrics<B: Backend>(
     Extension(identity): Extension<ClientIdentity>,
     _: Query,
 ) -> Response {
-    let text = service.metrics.encode_text(&read_status(&service, &identity));
+    let usage = is_privileged(&service, &identity).then(Usage::read_counters).unwrap_or_default();
+    let text = service.metrics.encode_text_with_usage(&read_status(&service, &identity), &usage);
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }
 

@@ -220,6 +220,8 @@ async fn monitoring_routes_follow_the_status() {
         r#"zledger_checkpoint_age_seconds{region="sg",replica="1"} 1.5"#,
         r#"zledger_link_mode{mode="autonomous",peer="fra",region="sg",replica="1"} 1"#,
         r#"zledger_link_blocked{cause="no_leader",peer="fra",region="sg",replica="1"} 1"#,
+        r#"zledger_link_buffered_parcels{peer="fra",region="sg",replica="1"} 2"#,
+        r#"zledger_pacer_rate_per_second{region="sg",replica="1"} 9000"#,
         r#"zledger_ready{region="sg",replica="1"} 0"#,
     ] {
         assert!(metrics.lines().any(|actual| actual == line), "no {line} in {metrics}");
@@ -236,7 +238,15 @@ async fn only_the_operator_and_the_auditor_see_buffered_amounts() {
         for path in ["/v1/status", "/metrics"] {
             let body = client.send_raw_request("sg", Method::GET, path, "").await.unwrap();
             let text = String::from_utf8(body.into()).unwrap();
-            assert_eq!(text.contains("125.5"), is_permitted, "{name} {path}: {text}");
+            let mut lines =
+                text.lines().filter(|line| !line.contains("_cpu_") && !line.contains("_boot_"));
+            assert_eq!(
+                lines.any(|line| line.contains("125.5")),
+                is_permitted,
+                "{name} {path}: {text}"
+            );
+            let has_usage = is_permitted && path == "/metrics" && cfg!(target_os = "linux");
+            assert_eq!(text.contains("process_cpu_user_seconds_total"), has_usage, "{name} {path}");
         }
         let link = &client.get_status("sg").await.unwrap().links["fra"];
         assert_eq!((link.buffered_count, link.are_amounts_withheld), (7, !is_permitted));

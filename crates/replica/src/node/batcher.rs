@@ -154,6 +154,11 @@ impl Batcher {
         self.pacer.advance(now.monotonic_us, self.deliveries.weight > BACKLOG_WEIGHT);
     }
 
+    /// Returns the holds and outcomes per second that the pacer allows.
+    pub fn get_pacer_rate(&self) -> u64 {
+        self.pacer.get_rate()
+    }
+
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
         let mut due_time_us = self.seal_timer.get_due_time_us();

@@ -97,6 +97,11 @@ impl Pacer {
         }
     }
 
+    /// Returns the holds and outcomes per second that may be proposed.
+    pub fn get_rate(&self) -> u64 {
+        self.rate as u64
+    }
+
     /// Returns the time from which a delivery may be proposed.
     pub fn get_ready_time_us(&self) -> u64 {
         self.refilled_at_us + (-self.tokens.min(0.0) / self.rate * 1e6).ceil() as u64

@@ -1,5 +1,7 @@
 //! From a submission to the log: forwarding to the leader, and the leader's proposals.
 
+use std::sync::atomic::Ordering;
+
 use zledger_consensus::Status;
 use zledger_types::Now;
 use zledger_types::encoding::Format;
@@ -30,6 +32,7 @@ impl Node {
         let can_start_round = self.can_start_round(last_index);
         let (_, batcher) = self.leader_state.as_mut()?;
         batcher.advance(now, self.context.history.get_height());
+        self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
         if !can_start_round {
             return None;
         }

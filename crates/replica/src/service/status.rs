@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionView, ReplicaStatus,
-    TimeSource, get_unix_ms,
+    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
+    ReplicaStatus, Stream, TimeSource, get_unix_ms,
 };
 
 use super::Service;
@@ -57,6 +57,8 @@ impl<P: Ports> Service<P> {
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
             has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+            pacer_rate: (context.get_leader() == Some(context.replica()))
+                .then(|| context.pacer_rate.load(Ordering::Relaxed)),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             protocol_version: view.administration.protocol_version,
@@ -94,6 +96,7 @@ impl<P: Ports> Service<P> {
             resolved_count: peer.resolved_count,
             refunded_count: peer.refunded_count,
             received_count: peer.decided_count,
+            buffered_parcel_count: self.count_buffered_parcels(view, region),
             oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
             buffered_amounts: head
                 .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
@@ -102,6 +105,11 @@ impl<P: Ports> Service<P> {
             drain_limit: view.administration.get_drain_limit(region, now_ms),
         });
         links.collect()
+    }
+
+    fn count_buffered_parcels(&self, view: &RegionView, region: RegionId) -> u64 {
+        let outbox = &self.context.history.files.get_stream(region, Stream::Holds).records;
+        outbox.len().saturating_sub(view.channels[region.index()].resolving_index)
     }
 
     /// Returns what the replica waits for before it is ready.
