@@ -20,8 +20,8 @@ Each start has a random incarnation and a trust level. Every message carries bot
 A quorum is a majority in which that count reaches `ceil(n / 2)`, so that every other majority
 contains a member of it that remembers. `m` is `tolerated_rollbacks`, capped at `floor(n / 2)`. For
 odd `n` this equals `majority + min(m, unverified members)`. The same predicate decides pre-votes,
-votes, commits, read confirmations and check-quorum, so a leader whose followers all rebooted admits
-them without a special case.
+votes, commits, read confirmations and check-quorum, and unverified members count in it only
+after [the wait for all voters](#two-old-disks-and-a-reboot).
 
 | Members (`m` = 1) | 1 | 2 | 3 | 4 | 5 | 7 | 9 |
 |---|---|---|---|---|---|---|---|
@@ -75,9 +75,87 @@ Items 3 and 5 came from reasoning and have no counterexample from the model.
 | Does the disk cover the marker? | Compare (term, index) pairs: a leader may replace a suffix with entries of a lower term | Require the exact entry, and lower the marker before a truncating write |
 | How are members excluded? | raft-rs learners: each change needs a commit, and cannot express "any 5 of these 7" | The driver counts |
 
+## Two old disks and a reboot
+
+Three replicas are down during two transfers. Then the region loses power, two of the other four get
+old disks, and all seven start together. The five that lack the transfers are a quorum, and in 2 of 3
+runs of release 0.1.0 they won the election while both current disks were running. The rule was within
+its stated bound (`m` = 1), but it threw away evidence that was one round trip away.
+
+| Option | Result |
+|---|---|
+| Raise `m` to 2 or 3 | A power cut then needs 6 or 7 of 7, for good. Rejected |
+| Voters withhold their votes until they know every log | Needs every position in a message, and 0.1.0 has none for it |
+| **The candidate's pre-vote needs every voter, for a limited time** | A voter already refuses an older log, so the newest wins. No new message. Chosen |
+| Ask the other regions before the election | It would also save the late case. But only a leader has WAN sessions, and a peer's claimed height is no evidence: one region could stop another. Not built |
+
+What the obvious version of the chosen option misses:
+
+1. **A timer from the start of the process expires too early.** Four replicas can wait an hour for a
+   fifth. The wait is therefore the age of each unverified *incarnation* that the quorum needs.
+2. **With one voter dead, all timers expire together,** and a stale candidate races a running current
+   one. So a reachable voter that has not granted blocks for three times the wait. The limit exists
+   because it may be unable to win, as behind a one-way partition.
+3. **Elections are not enough.** A paused leader, two stale followers and two disks that forgot its
+   successor commit without any election. The model finds this in 16 steps. An unverified incarnation
+   now counts only in a term whose pre-vote it granted. A leader that loses its proven quorum steps
+   down, so the test in which one admitted six rebooted followers now expects an election.
+4. **After the timeout, the five can repeat a term that only the late replicas remember.** Different
+   entries then have one (term, index), and a late replica would append to its log as if it matched.
+   Such an election skips 2^10 to 2^20 terms at random, because the lost history may have skipped too.
+5. **raft-rs acknowledges its whole committed prefix without comparing it** when an append starts below
+   it, and panics on some conflicts. The driver now compares first. A differing committed entry is a
+   conflict only if the leader has committed that index too: a deposed leader can differ legitimately.
+
+**The other regions.** After an election without a proven quorum, writes wait until each region has
+advanced its proven height by a head of this leader, or for 10 s. Its height alone shows nothing,
+because it may be of the lost chain. A flag in the leader's memory would be lost in a failover, and one
+in each rebooted replica would slow a normal failover. So two log entries without a payload delimit the
+period; 0.1.0 ignores their contexts. The write is then refused by the alarm, and the leader makes every
+queued submission repeat its checks when it orders an alarm.
+
+| Run on 3 x 7 real processes | Result |
+|---|---|
+| All seven start together, 20 runs | Nothing is lost in any |
+| The current disks start after the wait, 1 run | Both transfers are lost, the second spending gets 503, and both late replicas keep their logs |
+| One old disk, or no stale replica, 1 run each | Nothing is lost |
+| A power cut with 1 to 6 of 7 replicas upgraded from 0.1.0, 4 runs | Writes resume in 0.8 to 2.9 s |
+
+## A check that waited
+
+A removal listed the replicas that keep up, then waited for a read, and was forwarded to whoever led by
+then. On an isolated leader the list was seconds old, and the removal left 3 of 6 voters. Reading the
+list last fixes only the first of four windows:
+
+| Between the check and the effect | Fix |
+|---|---|
+| The read waits | The list is read after it |
+| The submission is retried, or forwarded to a new leader | The check runs with each lookup, and the command is never forwarded. The check of a protocol activation moved there too |
+| Another member command is ordered first | The leader makes the second repeat its check |
+| Replicas fail between the recorded command and its endorsement | The configuration entry waits until the new voters have a majority that keeps up |
+
+The last one also stopped the region in a test. A recorded set cannot be withdrawn, so heads, and with
+them cross-region transfers, wait until enough replicas return.
+
+## What the simulator found
+
+It now reboots a region with two restored disks. With the wait removed, 5 of 300 seeds of 1 x 7 commit
+two entries at one height, in 50 such reboots.
+
+Sets of 2 or 3 voters had never had a damaged disk together with a power loss, because they then need an
+attestation. With an operator who attests, 5 of the first 300 seeds failed. In the one that I traced, a learner's
+attestation took effect, but the chain accepts only a voter's key, so it left no record. The replica now
+keeps it until its promotion.
+
+Of the next 4,500 seeds, 2100695 and 2200546 (with `--change-members true`) had a transfer in the chain
+whose only reply said that nothing was changed. Both duplicate messages. By the code, a copy of a
+forwarded submission could be ordered after a bank's limit had refused the first; I did not trace the
+two runs to that message. The leader now decides each submission once. Seeds `2300000..2303000` then
+passed, the middle thousand with member changes, with 383 double rollbacks and 4,006 attestations.
+
 ## Verification
 
-`cargo test -p zledger-consensus` runs all of this, with 300 seeds and without the largest model.
+`cargo test -p zledger-consensus` runs all of this, with 300 seeds and without the largest models.
 
 - **Randomized, real driver:** 1 to 9 members; crashes that drop or tear unsynced writes, rollbacks,
   wipes, power cuts, partitions, loss, duplication, delays of up to 8 election timeouts, false
@@ -95,11 +173,16 @@ Items 3 and 5 came from reasoning and have no counterexample from the model.
 | 3 | No reboot | 62,091 | Safe |
 | 3 | One reboot (`--include-ignored`) | 1,282,637 | Safe |
 | 5 | Two candidates, one term each | 461,035 | Safe |
+| 5 | The same with two rollbacks, while elections wait for all voters (`--include-ignored`) | 1,679,507 | Safe |
 | 3, 3, 5 | Plain Raft; repeated vote; proof by matching log | | Counterexamples |
+| 5, 5 | Two rollbacks: the wait expires; only elections wait | | Counterexamples |
 
 ## Limits
 
-- More than `m` simultaneous undetected rollbacks can lose entries. A detected one stays detected across
+- A late replica recognises a conflict only below its stored commit index, which lags by one write.
+  Above that, a lost entry looks like any uncommitted one.
+- A region with an alarm about its own history has no way back to accepting writes.
+- More than `m` simultaneous undetected rollbacks can lose entries once the wait has expired. A detected one stays detected across
   a reboot, because the replica stores it ([storage-faults](storage-faults.md)).
 - A marker that is restored together with its disk, as in a snapshot of a running VM, is a false proof.
 - A group of one cannot detect a rollback without its marker, and with it waits for an attestation.
