@@ -133,6 +133,7 @@ type adminAction struct {
 
 	RecordInitialCredentials *[]initialCredential `version:"2"`
 	SetLimits                *limitChange         `version:"2"`
+	ResumeLocalWrites        *struct{}            `version:"2"`
 }
 
 type initialCredential struct {

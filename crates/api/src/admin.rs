@@ -113,6 +113,9 @@ pub enum AdminAction {
     /// Brings the region's ledger time, and the checkpoints' time, back to what the clocks show.
     /// It ends the region's drain limits.
     ResetTime {},
+    /// Makes a region with a `rollback` or `fork` alarm about itself accept local writes again,
+    /// although money whose debit it has lost can then be spent twice. Its channels stay stopped.
+    ResumeLocalWrites {},
     /// Raises the region's protocol version for good. It is refused unless every replica of every
     /// region that no alarm has stopped is reachable and supports the version.
     ActivateProtocolVersion {

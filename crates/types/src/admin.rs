@@ -75,6 +75,8 @@ pub enum AdminAction {
     RecordInitialCredentials(Vec<InitialCredential>),
     /// Changes [`Administration::bank_limits`].
     SetLimits(crate::LimitChange),
+    /// Sets [`Administration::has_resumed_local_writes`].
+    ResumeLocalWrites,
 }
 
 impl AdminAction {
@@ -90,7 +92,7 @@ impl AdminAction {
             | Self::ChangeMembers(_)
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
             Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
-            Self::SetLimits(_) => ProtocolVersion::V2,
+            Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -121,6 +123,7 @@ impl AdminAction {
             Self::SetLimits(_) => "set_limits",
             Self::ActivateProtocolVersion(_) => "activate_protocol_version",
             Self::ResetTime => "reset_time",
+            Self::ResumeLocalWrites => "resume_local_writes",
             Self::RecordInitialCredentials(_) => "record_initial_credentials",
         }
     }
@@ -169,6 +172,8 @@ pub struct Administration {
     pub listing_height: Option<u64>,
     /// The limits on each bank's writes that differ from the defaults.
     pub bank_limits: crate::BankLimits,
+    /// Whether the region accepts local writes despite an alarm about its own history.
+    pub has_resumed_local_writes: bool,
 }
 
 /// The block in which a command is executed.
@@ -229,6 +234,7 @@ impl Administration {
                     .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
             }
             AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
+            AdminAction::ResumeLocalWrites => next.has_resumed_local_writes = true,
             AdminAction::ResetTime => {
                 require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
                 next.time_epoch += 1;

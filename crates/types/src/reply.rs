@@ -208,8 +208,8 @@ pub enum ServiceError {
     /// Nothing was changed, because the sender's credential is revoked (HTTP 403).
     #[error("{0}")]
     Revoked(String),
-    /// Nothing was changed, because the request needs a protocol version that is not active, or
-    /// that a replica lacks (HTTP 400).
+    /// Nothing was changed, because the region's state does not support the request: for example,
+    /// it needs a protocol version that is not active (HTTP 400).
     #[error("{0}")]
     Unsupported(String),
     /// A read names no source region, and the sender has used the id in each of these (HTTP 400).

@@ -1,7 +1,5 @@
 //! `zledger admin`: the operator's commands. Each subcommand builds an [`AdminAction`], and
 //! [`Administrator`] sends it to the selected regions.
-//!
-//! [`AdminAction`]: zledger_client::api::AdminAction
 
 mod administrator;
 mod bank;
@@ -14,9 +12,9 @@ mod show;
 mod time;
 mod version;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use zledger_client::api::Uuid;
+use zledger_client::api::{AdminAction, Uuid};
 
 use self::administrator::Administrator;
 use super::{Options, run_to_completion};
@@ -59,6 +57,9 @@ enum Command {
     /// Recover from a ledger time that is in the future
     #[command(subcommand)]
     Time(time::Command),
+    /// Accept local writes again in the one --region, which has an alarm about its own history.
+    /// Money whose debit it has lost can then be spent twice
+    ResumeLocalWrites,
     /// Switch to the formats and rules of a later protocol version, after an upgrade
     ActivateVersion(version::Arguments),
 }
@@ -80,6 +81,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Members(command) => members::run(connect()?, command).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Time(command) => time::run(connect()?, command).await,
+            Command::ResumeLocalWrites => {
+                let administrator = connect()?;
+                ensure!(administrator.regions.len() == 1, "name one region with --region");
+                administrator.apply_action(AdminAction::ResumeLocalWrites {}).await
+            }
             Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,
             Command::Credential(command) => credential::run(&connect()?, command).await,
         }

@@ -327,6 +327,28 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 }
 
 #[tokio::test]
+async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() {
+    let (cluster, replicas) = lose_region(1).await;
+    let early = cluster.run_failing("admin resume-local-writes --region fra").await;
+    assert!(early.contains("no alarm about its own history"), "{early}");
+    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
+    cluster.restart_replicas(&replicas).await;
+    wait_until("sg has an alarm about itself", async || {
+        !cluster.get_newest_status("sg").await.alarms.is_empty()
+    })
+    .await;
+    let opening = "account open sg:2:1 JPY";
+    assert!(cluster.run_failing(opening).await.contains("alarm about its own history"));
+
+    cluster.run_text("admin resume-local-writes --region sg").await;
+    cluster.run_text(opening).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 5).await;
+    let refusal = cluster.run_failing("transfer send sg:1:1 fra:2:1 1 JPY").await;
+    assert!(refusal.contains("the channel to fra is stopped"), "{refusal}");
+}
+
+#[tokio::test]
 async fn unreachable_region_and_rollback_each_need_explicit_consent() {
     let (cluster, replicas) = lose_region(1).await;
     let peer = [ReplicaName::new("fra", 0)];

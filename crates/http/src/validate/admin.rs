@@ -52,6 +52,7 @@ impl Validator {
             api::AdminAction::TransferLeadership { replica } => {
                 AdminAction::TransferLeadership(replica)
             }
+            api::AdminAction::ResumeLocalWrites {} => AdminAction::ResumeLocalWrites,
             api::AdminAction::ResetTime {} => AdminAction::ResetTime,
             api::AdminAction::ActivateProtocolVersion { version } => {
                 AdminAction::ActivateProtocolVersion(validate_new_version(version)?)

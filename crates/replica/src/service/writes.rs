@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position, ReceiptMode,
-    RegionId, Request, RequestResult, ServiceError, Signer,
+    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
+    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
@@ -128,10 +128,17 @@ impl<P: Ports> Service<P> {
     }
 
     /// Refuses all but an operator's commands once the region is known to have lost or forked its
-    /// history, because money that it has forgotten to debit could be spent again.
+    /// history, because money that it has forgotten to debit could be spent again. An operator can
+    /// accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
         let is_command = |request| matches!(request, &Request::Administer(_));
+        let is_resumption = matches!(requests, [Request::Administer(request)]
+            if request.action == AdminAction::ResumeLocalWrites);
         match self.context.get_history_alarm_kind() {
+            None if is_resumption => Err(ServiceError::Unsupported(
+                "the region has no alarm about its own history, and so accepts writes".to_owned(),
+            )),
+            Some(_) if self.get_administration().has_resumed_local_writes => Ok(()),
             Some(kind) if !requests.iter().all(is_command) => Err(ServiceError::Stopped(format!(
                 "the region accepts no write, because it has a {} alarm about its own history",
                 kind.as_str()
