@@ -64,7 +64,7 @@ pub fn format_demo_result(report: &Report) -> String {
         (report.passed, &report.reconciliation, &report.sample_proof)
     {
         sections.push(format_phases(report));
-        sections.push(format!("The backlog\n  {}", describe_drain(report)));
+        sections.extend(describe_drain(report).map(|drain| format!("The backlog\n  {drain}")));
         sections.push(format_reconciliation(reconciliation));
         sections.push(format_proof(proof));
     }
@@ -79,8 +79,8 @@ fn format_phases(report: &Report) -> String {
         [
             label.clone(),
             HumanCount(rate.round() as u64).to_string(),
-            format_figure(regions.clone().map(|region| region.local_p50_ms).fold(0.0, f64::max), 1),
-            format_figure(regions.clone().map(|region| region.local_p99_ms).fold(0.0, f64::max), 1),
+            format_figure(regions.clone().filter_map(|it| it.local_p50_ms).reduce(f64::max), 1),
+            format_figure(regions.clone().filter_map(|it| it.local_p99_ms).reduce(f64::max), 1),
             regions.map(|region| region.error_count).sum::<u64>().to_string(),
         ]
     });

@@ -6,19 +6,20 @@ use crate::scenario::{Scenario, StepExpectations};
 
 const GIB: f64 = (1u64 << 30) as f64;
 
-/// Adds a message to `failures` for each limit of the phase's step that does not hold.
+/// Adds a message to `run` for each limit of the phase's step that does not hold or has no figure.
 pub fn check_step_expectations(
     scenario: &Scenario,
     phase: &Phase,
     measured: &PhaseReport,
-    failures: &mut Vec<String>,
+    run: &mut Report,
 ) {
     let step = &scenario.steps[phase.step_index];
     let expect = &step.expect;
     let name = step.label.clone().unwrap_or_else(|| format!("step {}", phase.step_index + 1));
-    failures.extend(check_maximum(&name, "max_seconds", expect.max_seconds, measured.seconds));
+    check_maximum(&name, "max_seconds", expect.max_seconds, Some(measured.seconds), run);
     for (source, region) in scenario.regions.iter().enumerate() {
         let (subject, report) = (format!("{name} in {region}"), &measured.regions[region]);
+        let failures = &mut run.failed_expectations;
         if expect.alarm.contains(region)
             && !phase.alarms.iter().any(|alarm| alarm.region == region.as_str())
         {
@@ -33,8 +34,15 @@ pub fn check_step_expectations(
             }
             continue;
         }
-        check_region_limits(&subject, expect, report, failures);
-        check_autonomous_entries(&subject, scenario, phase, source, report, failures);
+        check_region_limits(&subject, expect, report, run);
+        check_autonomous_entries(
+            &subject,
+            scenario,
+            phase,
+            source,
+            report,
+            &mut run.failed_expectations,
+        );
     }
 }
 
@@ -42,7 +50,7 @@ fn check_region_limits(
     subject: &str,
     expect: &StepExpectations,
     report: &RegionReport,
-    failures: &mut Vec<String>,
+    run: &mut Report,
 ) {
     for (key, limit, actual) in [
         ("max_p99_ratio", expect.max_p99_ratio, report.local_p99_ratio),
@@ -53,13 +61,14 @@ fn check_region_limits(
             report.cross_region_final_p99_ms,
         ),
         ("max_proof_p99_ms", expect.max_proof_p99_ms, report.proof_p99_ms),
-        ("max_commit_gap_ms", expect.max_commit_gap_ms, report.max_commit_gap_ms),
-        ("max_held_age_seconds", expect.max_held_age_seconds, report.max_held_age_seconds),
+        ("max_commit_gap_ms", expect.max_commit_gap_ms, Some(report.max_commit_gap_ms)),
+        ("max_held_age_seconds", expect.max_held_age_seconds, Some(report.max_held_age_seconds)),
     ] {
-        failures.extend(check_maximum(subject, key, limit, actual));
+        check_maximum(subject, key, limit, actual, run);
     }
     if expect.max_proof_p99_ms.is_some() && report.proof_count == 0 {
-        failures.push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
+        run.failed_expectations
+            .push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
     }
 }
 
@@ -96,9 +105,9 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
         (
             "max_replica_rss_gib",
             expect.max_replica_rss_gib,
-            report.peak_replica_rss_bytes as f64 / GIB,
+            report.peak_replica_rss_bytes.map(|bytes| bytes as f64 / GIB),
         ),
-        ("max_disk_gb", expect.max_disk_gb, report.disk_bytes as f64 / 1e9),
+        ("max_disk_gb", expect.max_disk_gb, report.disk_bytes.map(|bytes| bytes as f64 / 1e9)),
         ("max_restart_seconds", expect.max_restart_seconds, report.restart_seconds),
         (
             "max_checkpoint_covering_backlog_seconds",
@@ -106,13 +115,14 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
             report.checkpoint_covering_backlog_seconds,
         ),
     ] {
-        report.failed_expectations.extend(check_maximum("run", key, limit, actual));
+        check_maximum("run", key, limit, actual, report);
     }
-    let goodput_mbit = report.find_busiest_link().map_or(0.0, |(_, _, link)| link.goodput_mbit);
-    if let Some(limit) = expect.min_drain_goodput_mbit.filter(|&limit| goodput_mbit < limit) {
+    let goodput_mbit = report.find_busiest_link().map(|(_, _, link)| link.goodput_mbit);
+    if let Some(limit) = expect.min_drain_goodput_mbit.filter(|&limit| goodput_mbit < Some(limit)) {
+        let goodput = goodput_mbit.map_or("no drain".into(), |mbit| format!("{mbit:.2}"));
         report
             .failed_expectations
-            .push(format!("run: min_drain_goodput_mbit is {limit}, measured {goodput_mbit:.2}"));
+            .push(format!("run: min_drain_goodput_mbit is {limit}, measured {goodput}"));
     }
     for alarm in &report.alarms {
         if !scenario
@@ -128,41 +138,42 @@ pub fn check_run_expectations(scenario: &Scenario, report: &mut Report) {
     }
 }
 
-fn check_maximum(subject: &str, key: &str, limit: Option<f64>, actual: f64) -> Option<String> {
-    limit
-        .filter(|&limit| actual > limit)
-        .map(|limit| format!("{subject}: {actual:.2} exceeds {key} = {limit}"))
+fn check_maximum(
+    subject: &str,
+    key: &str,
+    limit: Option<f64>,
+    actual: Option<f64>,
+    run: &mut Report,
+) {
+    match (limit, actual) {
+        (Some(limit), Some(actual)) if actual > limit => {
+            run.failed_expectations.push(format!("{subject}: {actual:.2} exceeds {key} = {limit}"));
+        }
+        (Some(limit), None) => {
+            run.unchecked_expectations.push(format!("{subject}: {key} = {limit}"))
+        }
+        _ => {}
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::accounts::tests::build_scenario;
-    use crate::monitor::Sample;
 
     fn list_failures(expect: &str) -> Vec<String> {
         let (scenario, _) = build_scenario(&format!(
             "[[step]]; action = \"run\"; seconds = 2; expect = {{ {expect} }}; \
              [[step]]; action = \"run\"; seconds = 2; label = \"baseline\""
         ));
-        let sample = Sample { time: 0, heights: Vec::new(), links: Vec::new() };
-        let phase = Phase {
-            step_index: 0,
-            first_sample: sample.clone(),
-            last_sample: sample,
-            gap_origin: 0,
-            last_heal_at: 0,
-            next_disruption_at: None,
-            oscillating_links: [(0, 1), (1, 0)].into(),
-            alarms: Vec::new(),
-        };
+        let phase = Phase { oscillating_links: [(0, 1), (1, 0)].into(), ..Phase::default() };
         let build_region = |other: &str, local_p99_ms, acknowledged_count, entries| RegionReport {
-            local_p99_ms,
-            local_p99_ratio: 11.0,
-            cross_region_final_p99_ms: 12.0,
+            local_p99_ms: Some(local_p99_ms),
+            local_p99_ratio: Some(11.0),
+            cross_region_final_p99_ms: Some(12.0),
             max_commit_gap_ms: 13.0,
             max_held_age_seconds: 14.0,
-            proof_p99_ms: 15.0,
+            proof_p99_ms: Some(15.0),
             proof_count: 1,
             acknowledged_count,
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
@@ -172,10 +183,10 @@ mod tests {
             ("sg".into(), build_region("fra", 5.0, 100, 1)),
             ("fra".into(), build_region("sg", 10_000.0, 0, 3)),
         ];
-        let measured = PhaseReport { start_seconds: 0.0, seconds: 2.0, regions: regions.into() };
-        let mut failures = Vec::new();
-        check_step_expectations(&scenario, &phase, &measured, &mut failures);
-        failures
+        let measured = PhaseReport { seconds: 2.0, regions: regions.into(), ..Default::default() };
+        let mut report = Report::default();
+        check_step_expectations(&scenario, &phase, &measured, &mut report);
+        report.failed_expectations
     }
 
     #[test]
@@ -219,14 +230,17 @@ mod tests {
             for (limit, failure_count) in [(figure, 0), (figure - 1, 1)] {
                 let (scenario, _) = build_scenario(&format!("[expect]; {key} = {limit}"));
                 let mut report = Report {
-                    peak_replica_rss_bytes: 1 << 30,
-                    disk_bytes: 2_000_000_000,
-                    restart_seconds: 3.0,
-                    checkpoint_covering_backlog_seconds: 4.0,
+                    peak_replica_rss_bytes: Some(1 << 30),
+                    disk_bytes: Some(2_000_000_000),
+                    restart_seconds: Some(3.0),
+                    checkpoint_covering_backlog_seconds: Some(4.0),
                     ..Report::default()
                 };
                 check_run_expectations(&scenario, &mut report);
                 assert_eq!(report.failed_expectations.len(), failure_count, "{key} = {limit}");
+                let mut unmeasured = Report::default();
+                check_run_expectations(&scenario, &mut unmeasured);
+                assert_eq!(unmeasured.unchecked_expectations, [format!("run: {key} = {limit}")]);
             }
         }
     }

@@ -9,6 +9,8 @@ mod backlog;
 mod check;
 mod collect;
 mod context;
+mod data_directories;
+mod deferred_work;
 mod demo;
 mod deployment;
 mod documents;
@@ -30,6 +32,8 @@ pub mod scenario;
 mod session;
 mod setup;
 mod summary;
+mod usage;
+mod validity;
 mod workload;
 
 pub use check::{Violation, ViolationKind};
@@ -37,7 +41,10 @@ pub use demo::{build_demo_scenario, format_demo_result};
 pub use deployment::ClusterLocation;
 pub use plot::draw_timeline;
 pub use progress::Progress;
-pub use report::{Checked, PhaseReport, RegionReport, Report, RequestErrors, TimelinePoint};
+pub use report::{
+    BacklogAtHeal, Checked, DeferredWork, LinkDrain, PacerRate, PhaseReport, RegionReport, Report,
+    RequestErrors, RoleUsage, TimelinePoint,
+};
 pub use runner::{RunOptions, run_scenario};
 pub use scenario::Scenario;
 pub use summary::format_summary;

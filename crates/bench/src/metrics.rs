@@ -11,15 +11,16 @@ use crate::context::{Context, LIVE_TIMEOUT};
 use crate::history::{ChunkedList, RegionHistory, Timestamp, TransferRecord, to_seconds};
 use crate::monitor::{LinkCounters, Sample};
 use crate::parallel::map_regions;
-use crate::report::{PhaseReport, RegionReport, TimelinePoint};
+use crate::report::{PacerRate, PhaseReport, RegionReport, TimelinePoint};
 use crate::scenario::StepExpectations;
 use crate::session::{Recording, TimedSample};
+use crate::usage::{MIN_INTERVAL_SECONDS, UsageInterval};
 
 const SECOND: Timestamp = 1_000_000;
 const WINDOW_SECONDS: usize = 5;
 
 /// One performed step.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Phase {
     pub step_index: usize,
     pub first_sample: Sample,
@@ -33,6 +34,8 @@ pub struct Phase {
     pub oscillating_links: BTreeSet<(usize, usize)>,
     /// The alarms raised up to the end of the step.
     pub alarms: Vec<api::Alarm>,
+    /// Empty unless the step has a label.
+    pub usage: UsageInterval,
 }
 
 impl Phase {
@@ -73,7 +76,7 @@ impl<'a> Measurements<'a> {
                 samples,
             };
             let baseline_ms =
-                baseline.map_or(0.0, |phase| meter.measure_phase(phase, 0.0).local_p99_ms);
+                baseline.and_then(|phase| meter.measure_phase(phase, None).local_p99_ms);
             let reports: Vec<_> =
                 phases.iter().map(|phase| meter.measure_phase(phase, baseline_ms)).collect();
             (reports, meter.compute_timeline(&interval))
@@ -90,6 +93,8 @@ impl<'a> Measurements<'a> {
                 PhaseReport {
                     start_seconds: to_seconds(start - interval.start),
                     seconds: to_seconds(end - start),
+                    steal_percent: (phase.usage.measure_steal_percent())
+                        .filter(|_| to_seconds(end - start) >= MIN_INTERVAL_SECONDS),
                     regions,
                 },
             )
@@ -119,9 +124,8 @@ impl Latencies {
         parts.iter().fold(Self::new(), |total, part| Self(total.0 + &part.0))
     }
 
-    /// Returns 0 if the distribution is empty.
-    fn get_quantile_ms(&self, quantile: f64) -> f64 {
-        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
+        (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
     }
 }
 
@@ -133,13 +137,14 @@ struct RegionMeter<'a> {
 }
 
 impl RegionMeter<'_> {
-    fn measure_phase(&self, phase: &Phase, baseline_p99_ms: f64) -> RegionReport {
+    fn measure_phase(&self, phase: &Phase, baseline_p99_ms: Option<f64>) -> RegionReport {
         let mut report = RegionReport::default();
         self.measure_local_latency(&phase.get_interval(), baseline_p99_ms, &mut report);
         self.measure_samples(phase, &mut report);
         self.measure_proofs(&phase.get_interval(), &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
+        self.measure_usage(phase, &mut report);
         let gap =
             find_longest_gap(&self.recording.history, phase.gap_origin..phase.last_sample.time);
         RegionReport { max_commit_gap_ms: gap as f64 / 1000.0, ..report }
@@ -170,7 +175,7 @@ impl RegionMeter<'_> {
     fn measure_local_latency(
         &self,
         interval: &Range<Timestamp>,
-        baseline_p99_ms: f64,
+        baseline_p99_ms: Option<f64>,
         report: &mut RegionReport,
     ) {
         let seconds = self.group_by_second(interval);
@@ -178,14 +183,14 @@ impl RegionMeter<'_> {
         report.local_p50_ms = all.get_quantile_ms(0.5);
         report.local_p99_ms = all.get_quantile_ms(0.99);
         report.local_p999_ms = all.get_quantile_ms(0.999);
-        if baseline_p99_ms > 0.0 {
-            let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()));
-            let worst_ms = windows
-                .map(|window| Latencies::sum(window).get_quantile_ms(0.99))
-                .fold(0.0, f64::max);
-            report.local_p99_ratio = report.local_p99_ms / baseline_p99_ms;
-            report.worst_5s_p99_ratio = worst_ms / baseline_p99_ms;
-        }
+        let get_p99_ms = |window: &[Latencies]| Latencies::sum(window).get_quantile_ms(0.99);
+        let windows = seconds.windows(WINDOW_SECONDS.min(seconds.len()));
+        let worst_ms = windows.filter_map(get_p99_ms).reduce(f64::max);
+        report.local_p99_ratio = divide(report.local_p99_ms, baseline_p99_ms);
+        report.worst_5s_p99_ratio = divide(worst_ms, baseline_p99_ms);
+        let p99s_ms: Vec<_> = seconds.chunks_exact(WINDOW_SECONDS).filter_map(get_p99_ms).collect();
+        let [min_ms, max_ms] = [f64::min, f64::max].map(|it| p99s_ms.iter().copied().reduce(it));
+        report.p99_spread_5s = divide(max_ms, min_ms).filter(|_| p99s_ms.len() > 1);
         let mut hot = Latencies::new();
         for record in self.iter_local_transfers(interval) {
             let accounts = [record.transfer.debit, record.transfer.credit];
@@ -237,6 +242,7 @@ impl RegionMeter<'_> {
             report.acknowledged_count += u64::from(has_arrived && is_completed);
             report.error_count += u64::from(has_arrived && record.acknowledged.is_none());
         }
+        report.usage_transfer_count = completed_count;
         report.transfers_per_second =
             completed_count as f64 / to_seconds((interval.end - interval.start).max(1));
     }
@@ -265,6 +271,22 @@ impl RegionMeter<'_> {
         }
     }
 
+    fn measure_usage(&self, phase: &Phase, report: &mut RegionReport) {
+        let links = phase.first_sample.links[self.region].iter();
+        for (first, last) in links.zip(&phase.last_sample.links[self.region]) {
+            report.usage_transfer_count +=
+                last.resolved_count.min(first.sent_count).saturating_sub(first.resolved_count);
+        }
+        [report.leader, report.follower] = [true, false].map(|is_leader| {
+            phase.usage.measure_role(self.region, is_leader, report.usage_transfer_count)
+        });
+        let samples = self.samples.iter().filter(|it| phase.get_interval().contains(&it.time));
+        let rates: Vec<_> = samples.filter_map(|it| it.get_pacer_rate(self.region)).collect();
+        report.pacer_rate = rates.iter().min().zip(rates.iter().max()).map(|(&min, &max)| {
+            PacerRate { min, mean: rates.iter().sum::<u64>() / rates.len() as u64, max }
+        });
+    }
+
     fn compute_timeline(&self, interval: &Range<Timestamp>) -> Vec<TimelinePoint> {
         let build_point = |(seconds, latencies): (u64, Latencies)| {
             let index = self
@@ -273,10 +295,19 @@ impl RegionMeter<'_> {
             let links =
                 self.samples.get(index).into_iter().flat_map(|sample| &sample.links[self.region]);
             let buffered_count = links.map(LinkCounters::count_buffered).sum();
-            TimelinePoint { seconds, buffered_count, local_p99_ms: latencies.get_quantile_ms(0.99) }
+            TimelinePoint {
+                seconds,
+                buffered_count,
+                local_p99_ms: latencies.get_quantile_ms(0.99),
+                pacer_rate: self.samples.get(index).and_then(|it| it.get_pacer_rate(self.region)),
+            }
         };
         (0..).zip(self.group_by_second(interval)).map(build_point).collect()
     }
+}
+
+fn divide(dividend: Option<f64>, divisor: Option<f64>) -> Option<f64> {
+    Some(dividend? / divisor.filter(|&divisor| divisor > 0.0)?)
 }
 
 /// A quick refusal must not look better than a slow answer, so it counts as a timeout.
@@ -339,19 +370,15 @@ mod tests {
             time,
             heights: vec![0; 2],
             links: vec![vec![LinkCounters::default(); 2]; 2],
+            replicas: Vec::new(),
         };
         let phase = Phase {
-            step_index: 0,
             first_sample: build_sample(0),
             last_sample: build_sample(10 * SECOND),
-            gap_origin: 0,
-            last_heal_at: 0,
-            next_disruption_at: None,
-            oscillating_links: BTreeSet::new(),
-            alarms: Vec::new(),
+            ..Phase::default()
         };
         RegionMeter { layout: &layout, region: 0, recording: &recording, samples: &[] }
-            .measure_phase(&phase, 2.0)
+            .measure_phase(&phase, Some(2.0))
     }
 
     #[test]
@@ -361,8 +388,10 @@ mod tests {
                 record.completed_at = 3_082_000;
             }
         });
-        assert_eq!((report.local_p50_ms, report.local_p99_ratio), (2.0, 1.0));
-        assert!((15.0..17.0).contains(&report.worst_5s_p99_ratio), "{report:?}");
+        assert_eq!((report.local_p50_ms, report.local_p99_ratio), (Some(2.0), Some(1.0)));
+        assert!((15.0..17.0).contains(&report.worst_5s_p99_ratio.unwrap()), "{report:?}");
+        assert_eq!(report.p99_spread_5s, report.worst_5s_p99_ratio);
+        assert_eq!((report.cross_region_final_p99_ms, report.proof_p99_ms), (None, None));
         assert_eq!(report.max_commit_gap_ms, 81.0);
         assert_eq!(report.transfers_per_second, 999.8);
     }
@@ -375,6 +404,6 @@ mod tests {
             }
         });
         assert_eq!((report.error_count, report.max_commit_gap_ms), (200, 199.0));
-        assert!(report.local_p99_ms >= 10_000.0, "{report:?}");
+        assert!(report.local_p99_ms >= Some(10_000.0), "{report:?}");
     }
 }

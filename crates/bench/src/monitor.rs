@@ -2,7 +2,9 @@
 //!
 //! The rate is the same in every phase, so the polls do not favour one of them.
 
-use std::collections::BTreeSet;
+mod faults;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +14,11 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use zledger_client::{Client, api};
 
+pub use self::faults::DOWNTIME_WARNING_DELAY;
+use self::faults::{PollFailure, announce_faults};
 use crate::context::Context;
 use crate::history::Timestamp;
+use crate::progress::Progress;
 
 /// This sets the resolution of the drain time.
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,6 +31,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 pub struct LinkCounters {
     pub sent_count: u64,
     pub resolved_count: u64,
+    pub buffered_parcel_count: Option<u64>,
     pub oldest_held_age_ms: u64,
     pub autonomous_entries: u64,
     pub mode: Option<api::LinkMode>,
@@ -39,17 +45,31 @@ impl LinkCounters {
     }
 }
 
+/// The parts of one replica's status that the report needs over time.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaState {
+    pub readable_checkpoint: u64,
+    pub has_background_work: bool,
+    pub pacer_rate: Option<u64>,
+}
+
 /// The state of all regions at one time.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Sample {
     pub time: Timestamp,
     /// By region, the highest applied height.
     pub heights: Vec<u64>,
     /// By source, then destination.
     pub links: Vec<Vec<LinkCounters>>,
+    /// By region, then replica. Absent if the last poll failed.
+    pub replicas: Vec<Vec<Option<ReplicaState>>>,
 }
 
 impl Sample {
+    pub fn get_pacer_rate(&self, region: usize) -> Option<u64> {
+        self.replicas.get(region)?.iter().flatten().find_map(|replica| replica.pacer_rate)
+    }
+
     pub fn count_buffered(&self) -> u64 {
         self.links.iter().flatten().map(LinkCounters::count_buffered).sum()
     }
@@ -66,6 +86,9 @@ impl Sample {
 struct State {
     /// By region, then replica. Absent if the last poll failed.
     statuses: Vec<Vec<Option<api::Status>>>,
+    /// By region and replica, for each absent status.
+    poll_failures: BTreeMap<(usize, usize), PollFailure>,
+    warnings: Vec<String>,
     latest: Sample,
     samples: Vec<Sample>,
     /// Region and kind.
@@ -80,12 +103,15 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn start(context: &Arc<Context>) -> Result<Self> {
+    pub fn start(context: &Arc<Context>, progress: Progress, has_supervisor: bool) -> Result<Self> {
         let region_count = context.layout.get_region_count();
         let links = vec![vec![LinkCounters::default(); region_count]; region_count];
+        let replicas = vec![vec![None; context.scenario.replica_count.into()]; region_count];
         let state = Arc::new(Mutex::new(State {
             statuses: vec![vec![None; context.scenario.replica_count.into()]; region_count],
-            latest: Sample { time: 0, heights: vec![0; region_count], links },
+            latest: Sample { time: 0, heights: vec![0; region_count], links, replicas },
+            poll_failures: BTreeMap::new(),
+            warnings: Vec::new(),
             samples: Vec::new(),
             alarms: BTreeSet::new(),
         }));
@@ -97,6 +123,7 @@ impl Monitor {
             }
         }
         tasks.spawn(record_samples(context.clone(), state.clone()));
+        tasks.spawn(announce_faults(context.clone(), state.clone(), progress, has_supervisor));
         Ok(Self { context: context.clone(), state, _tasks: tasks })
     }
 
@@ -124,6 +151,16 @@ impl Monitor {
         self.state.lock().statuses[region].iter().flatten().cloned().collect()
     }
 
+    /// Returns the indexes of the replicas of `region` that were not removed.
+    pub fn list_members(&self, region: usize) -> Vec<u8> {
+        let state = self.state.lock();
+        (0..self.context.scenario.replica_count).filter(|&it| state.is_member(region, it)).collect()
+    }
+
+    pub fn take_warnings(&self) -> Vec<String> {
+        std::mem::take(&mut self.state.lock().warnings)
+    }
+
     /// Adds a finding of the auditor.
     pub fn add_alarm(&self, region: &str, kind: &str) {
         self.state.lock().alarms.insert((region.to_owned(), kind.to_owned()));
@@ -145,6 +182,32 @@ impl Monitor {
 }
 
 impl State {
+    fn record_poll(
+        &mut self,
+        context: &Context,
+        key @ (region, replica): (usize, usize),
+        result: Result<api::Status, zledger_client::Error>,
+    ) {
+        match &result {
+            Ok(status) => {
+                self.poll_failures.remove(&key);
+                self.update_latest(context, region, status);
+            }
+            Err(error) => {
+                let previous = self.poll_failures.get(&key).map(|failure| failure.started_at);
+                let started_at = previous.unwrap_or_else(|| context.clock.read_time());
+                self.poll_failures
+                    .insert(key, PollFailure { started_at, last_error: error.to_string() });
+            }
+        }
+        self.latest.replicas[region][replica] = result.as_ref().ok().map(|status| ReplicaState {
+            readable_checkpoint: status.readable_checkpoint,
+            has_background_work: status.has_background_work,
+            pacer_rate: status.pacer_rate,
+        });
+        self.statuses[region][replica] = result.ok();
+    }
+
     fn update_latest(&mut self, context: &Context, region: usize, status: &api::Status) {
         self.alarms.extend(
             status.alarms.iter().map(|alarm| (alarm.region.to_string(), alarm.kind.clone())),
@@ -160,6 +223,7 @@ impl State {
                 *counters = LinkCounters {
                     sent_count: link.sent_count,
                     resolved_count: link.resolved_count,
+                    buffered_parcel_count: link.buffered_parcel_count,
                     oldest_held_age_ms: link.oldest_held_age_ms.unwrap_or(0),
                     autonomous_entries: link.autonomous_entries,
                     mode: Some(link.mode),
@@ -178,13 +242,9 @@ async fn poll_replica(
     replica: usize,
 ) {
     loop {
-        let status = client.get_status(context.get_region_name(region)).await.ok();
-        let is_leader =
-            status.as_ref().is_some_and(|status| status.role == api::ReplicaRole::Leader);
-        if let Some(status) = &status {
-            state.lock().update_latest(&context, region, status);
-        }
-        state.lock().statuses[region][replica] = status;
+        let result = client.get_status(context.get_region_name(region)).await;
+        let is_leader = result.as_ref().is_ok_and(|status| status.role == api::ReplicaRole::Leader);
+        state.lock().record_poll(&context, (region, replica), result);
         tokio::time::sleep(if is_leader { LEADER_POLL_INTERVAL } else { FOLLOWER_POLL_INTERVAL })
             .await;
     }

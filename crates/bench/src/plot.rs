@@ -74,7 +74,7 @@ impl Plot<'_> {
         self.write_phases(svg)?;
         let get_backlog = |point: &TimelinePoint| Some(point.buffered_count as f64);
         // A second without a local transfer has no percentile.
-        let get_p99 = |point: &TimelinePoint| Some(point.local_p99_ms).filter(|&it| it > 0.0);
+        let get_p99 = |point: &TimelinePoint| point.local_p99_ms.filter(|&it| it > 0.0);
         let points = || self.report.timeline.values().flatten();
         let axis = Axis::create_linear(points().filter_map(get_backlog).fold(0.0, f64::max));
         self.write_panel(svg, BACKLOG_TOP, "Backlog (transfers)", &axis, get_backlog)?;
@@ -182,7 +182,8 @@ mod tests {
             |(seconds, buffered_count, local_p99_ms)| TimelinePoint {
                 seconds,
                 buffered_count,
-                local_p99_ms,
+                local_p99_ms: Some(local_p99_ms).filter(|&it| it > 0.0),
+                pacer_rate: None,
             },
         );
         let phase = PhaseReport { start_seconds: 1.0, seconds: 2.0, ..Default::default() };

@@ -39,11 +39,16 @@ impl Progress {
 
     /// Prints `title`. The stage shows a bar once it has a length, and a spinner until then.
     pub(crate) fn start_stage(self, title: &str) -> Stage {
-        self.print_line(&format!("[{:6.1} s] {title}", self.started_at.elapsed().as_secs_f64()));
+        self.print_notice(title);
         let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
         bar.set_style(build_style("{spinner} {elapsed} {wide_msg}"));
         bar.enable_steady_tick(REDRAW_INTERVAL);
         Stage { progress: self, bar }
+    }
+
+    /// Prints `notice` with the time since the start.
+    pub(crate) fn print_notice(self, notice: &str) {
+        self.print_line(&format!("[{:6.1} s] {notice}", self.started_at.elapsed().as_secs_f64()));
     }
 
     fn print_line(self, line: &str) {

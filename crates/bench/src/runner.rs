@@ -2,6 +2,7 @@
 
 mod analysis;
 mod audit;
+mod backlog_state;
 mod drain;
 mod links;
 mod recovery;
@@ -26,16 +27,18 @@ use self::drain::Drains;
 use self::links::Links;
 use self::replicas::Replicas;
 use crate::context::{Context, Traffic};
+use crate::data_directories::DataDirectories;
 use crate::deployment::{ClusterLocation, Deployment};
 use crate::documents::convert_checkpoint;
 use crate::limits::RaisedLimits;
 use crate::load::LoadGenerator;
-use crate::monitor::Monitor;
-use crate::progress::Progress;
+use crate::monitor::{DOWNTIME_WARNING_DELAY, Monitor};
+use crate::progress::{Progress, Stage};
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::setup::create_accounts;
+use crate::usage::UsageReader;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -105,6 +108,7 @@ struct Runner {
     /// By region, for bulk traffic.
     sessions: Vec<Arc<Session>>,
     monitor: Monitor,
+    usage: UsageReader,
     load: Option<LoadGenerator>,
     links: Links,
     replicas: Replicas,
@@ -124,12 +128,13 @@ impl Runner {
         Ok(Self {
             context: context.clone(),
             progress,
+            monitor: Monitor::start(context, progress, controller.is_some())?,
             controller,
             auditor: context.create_client("auditor", Traffic::Bulk)?,
             sessions: regions
                 .map(|region| Session::new(context, region, Traffic::Bulk))
                 .collect::<Result<_>>()?,
-            monitor: Monitor::start(context)?,
+            usage: UsageReader::new(context)?,
             load: None,
             links: Links::new(&context.scenario),
             replicas: Replicas::default(),
@@ -167,7 +172,7 @@ impl Runner {
         let stage = self
             .progress
             .start_stage("Waiting for earlier transfers of this ledger to become final");
-        self.wait_until_healthy().await?;
+        self.wait_until_healthy(Some(DOWNTIME_WARNING_DELAY), &stage).await?;
         self.wait_until_drained(&stage).await?;
         match self.wait_for_new_checkpoint().await? {
             Some(reply) => {
@@ -187,6 +192,14 @@ impl Runner {
         let stage = self
             .progress
             .start_stage(&format!("Opening and funding {} accounts", HumanCount(account_count)));
+        if let Some(path) = DataDirectories::find_local(&self.context.cluster_file).find_in_memory()
+        {
+            let reason = format!("{} is in memory, where fsync does nothing", path.display());
+            stage.print_result(&format!("warning: {reason}"));
+            self.record.report.invalid_reasons.push(reason);
+        }
+        // This opens the connections, so that no phase starts with a handshake.
+        self.usage.start_reading();
         for description in self.limits.raise(&self.context, &self.auditor).await? {
             stage.print_result(&description);
         }
@@ -201,11 +214,25 @@ impl Runner {
 
     /// Raises the recorded peaks of memory and disk space to their current values.
     async fn measure_resources(&mut self) -> Result<()> {
-        let Some(controller) = &self.controller else { return Ok(()) };
         let report = &mut self.record.report;
-        report.peak_replica_rss_bytes = controller.get_status().await?.get_peak_rss_bytes();
-        report.disk_bytes = report.disk_bytes.max(controller.get_disk_bytes().await?);
+        let peak_rss_bytes = if let Some(controller) = &self.controller {
+            report.disk_bytes = report.disk_bytes.max(Some(controller.get_disk_bytes().await?));
+            Some(controller.get_status().await?.get_peak_rss_bytes()).filter(|&bytes| bytes > 0)
+        } else {
+            let (reading, task) = self.usage.start_reading();
+            task.await?;
+            reading.get_peak_rss_bytes()
+        };
+        report.peak_replica_rss_bytes = report.peak_replica_rss_bytes.max(peak_rss_bytes);
         Ok(())
+    }
+
+    /// Prints `warning` and adds it to the report, unless it is there already.
+    fn add_warning(&mut self, warning: String, stage: &Stage) {
+        if !self.record.report.warnings.contains(&warning) {
+            stage.print_result(&format!("warning: {warning}"));
+            self.record.report.warnings.push(warning);
+        }
     }
 
     /// Gathers what the run has recorded, whether or not it reached its end.
@@ -218,6 +245,7 @@ impl Runner {
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));
         self.record.report.alarms = self.monitor.list_alarms();
+        self.record.report.warnings.extend(self.monitor.take_warnings());
         let get_name = |&region: &usize| self.context.get_region_name(region).to_owned();
         self.record.report.rewritten_regions =
             self.audit.rewritten_regions.iter().map(get_name).collect();

@@ -3,14 +3,16 @@
 use indicatif::{BinaryBytes, DecimalBytes, HumanCount};
 use zledger_client::api;
 
-use crate::report::{PhaseReport, Report};
+use crate::report::{BacklogAtHeal, DeferredWork, PhaseReport, Report};
 
 /// Returns the phases, the main figures and the verdict of `report`.
 pub fn format_summary(report: &Report) -> String {
     let sections = [
         format_phases(report),
         format_proofs(report),
+        format_usage(report),
         format_figures(report),
+        format_validity(report),
         format_verdict(report),
     ];
     Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty())).join("\n\n")
@@ -44,9 +46,9 @@ pub(crate) fn list_phases(report: &Report) -> Vec<(&String, &PhaseReport)> {
     phases
 }
 
-/// Formats `value`, or a dash for 0, which stands for a figure that was not measured.
-pub(crate) fn format_figure(value: f64, decimals: usize) -> String {
-    if value == 0.0 { "-".into() } else { format!("{value:.decimals$}") }
+/// Formats `value`, or a dash if it was not measured.
+pub(crate) fn format_figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
 fn format_phases(report: &Report) -> String {
@@ -66,7 +68,7 @@ fn format_phases(report: &Report) -> String {
                 format_figure(region.local_p99_ratio, 2),
                 format_figure(region.worst_5s_p99_ratio, 2),
                 format_figure(region.cross_region_final_p99_ms, 0),
-                format_figure(region.max_commit_gap_ms, 0),
+                format_figure(Some(region.max_commit_gap_ms), 0),
                 region.error_count.to_string(),
             ]
         })
@@ -112,31 +114,101 @@ fn format_proofs(report: &Report) -> String {
     format!("Proofs (latency in ms)\n{}", format_table(header, 2, rows))
 }
 
+fn format_usage(report: &Report) -> String {
+    let mut rows = Vec::new();
+    for (label, phase) in list_phases(report) {
+        for (name, region) in &phase.regions {
+            let pacer_rate = region.pacer_rate.map(|rate| rate.mean as f64);
+            for (role, usage, pacer_rate) in
+                [("leader", &region.leader, pacer_rate), ("follower", &region.follower, None)]
+            {
+                rows.extend(usage.as_ref().map(|usage| {
+                    [
+                        label.clone(),
+                        name.clone(),
+                        role.to_owned(),
+                        format!("{:.2}", usage.cpu_cores),
+                        format_figure(usage.cpu_us_per_transfer, 2),
+                        format_figure(usage.disk_read_bytes_per_transfer, 0),
+                        format_figure(usage.disk_written_bytes_per_transfer, 0),
+                        format_figure(usage.read_calls_per_transfer, 3),
+                        format_figure(usage.write_calls_per_transfer, 3),
+                        format_figure(pacer_rate, 0),
+                        format_figure(phase.steal_percent, 1),
+                    ]
+                }));
+            }
+        }
+    }
+    if rows.is_empty() {
+        return String::new();
+    }
+    let header = [
+        "phase",
+        "region",
+        "role",
+        "cores",
+        "CPU us",
+        "read B",
+        "written B",
+        "reads",
+        "writes",
+        "pacer/s",
+        "steal %",
+    ];
+    format!(
+        "Usage of one replica (CPU time, disk bytes, and read and write calls per transfer)\n{}",
+        format_table(header, 3, rows.into_iter())
+    )
+}
+
+fn describe_backlog(backlog: &BacklogAtHeal) -> String {
+    let parcels = backlog.parcel_count.zip(backlog.mean_parcel_size);
+    let parcels =
+        parcels.map(|(count, size)| format!(" in {} parcels of {size:.1}", HumanCount(count)));
+    format!(
+        "Backlog at the heal: {} transfers{}; evicted on {} replicas; {} had background work",
+        HumanCount(backlog.buffered_count),
+        parcels.unwrap_or_default(),
+        backlog.evicted_replica_count,
+        backlog.background_work_replica_count
+    )
+}
+
+fn describe_deferred_work(work: &DeferredWork) -> String {
+    let describe = |seconds: Option<f64>| match seconds {
+        Some(seconds) => format!("after {seconds:.1} s"),
+        None => format!("not within the remaining {:.1} s of the steps", work.observed_seconds),
+    };
+    format!(
+        "After the drain: remote reads current {}; background work finished {}",
+        describe(work.remote_reads_current_seconds),
+        describe(work.background_work_seconds)
+    )
+}
+
 fn format_figures(report: &Report) -> String {
-    let mut lines = Vec::new();
-    if report.drain_seconds > 0.0 {
-        lines.push(format!("Drain: {}", describe_drain(report)));
-        lines.push(format!(
-            "       covered by a checkpoint after {:.1} s; {:.1} WAN bytes per transfer",
-            report.checkpoint_covering_backlog_seconds, report.wan_bytes_per_transfer
-        ));
-    }
-    if let Some((source, destination, link)) = report.find_busiest_link() {
-        lines.push(format!(
-            "       largest backlog, {source} to {destination}: {} in {:.1} s, {:.1} Mbit/s of goodput",
-            DecimalBytes(link.payload_bytes),
-            link.seconds,
-            link.goodput_mbit
-        ));
-    }
-    if report.disk_bytes > 0 {
-        let (memory, disk) =
-            (BinaryBytes(report.peak_replica_rss_bytes), DecimalBytes(report.disk_bytes));
-        lines.push(format!("Resources: {memory} peak memory per replica, {disk} of disk in all"));
-    }
-    if report.restart_seconds > 0.0 {
-        lines.push(format!("Longest restart: {:.2} s", report.restart_seconds));
-    }
+    let figures = [
+        report.backlog_at_heal.as_ref().map(describe_backlog),
+        describe_drain(report).map(|drain| format!("Drain: {drain}")),
+        (report.checkpoint_covering_backlog_seconds)
+            .map(|seconds| format!("       covered by a checkpoint after {seconds:.1} s")),
+        report.find_busiest_link().map(|(source, destination, link)| {
+            format!(
+                "       largest backlog, {source} to {destination}: {} in {:.1} s, {:.1} Mbit/s of goodput",
+                DecimalBytes(link.payload_bytes),
+                link.seconds,
+                link.goodput_mbit
+            )
+        }),
+        report.deferred_work.as_ref().map(describe_deferred_work),
+        report.wan_bytes_per_transfer.map(|bytes| format!("WAN: {bytes:.1} bytes per transfer")),
+        (report.peak_replica_rss_bytes)
+            .map(|bytes| format!("Peak memory of a replica: {}", BinaryBytes(bytes))),
+        report.disk_bytes.map(|bytes| format!("Disk of all replicas: {}", DecimalBytes(bytes))),
+        report.restart_seconds.map(|seconds| format!("Longest restart: {seconds:.2} s")),
+    ];
+    let mut lines: Vec<_> = figures.into_iter().flatten().collect();
     for (kind, errors) in &report.request_errors {
         lines.push(format!(
             "Unanswered {kind} requests: {}, such as: {}",
@@ -147,14 +219,27 @@ fn format_figures(report: &Report) -> String {
     lines.join("\n")
 }
 
-pub(crate) fn describe_drain(report: &Report) -> String {
-    format!(
-        "{} held transfers final {:.1} s after the heal: {} credited, {} refunded",
-        HumanCount(report.buffered_count),
-        report.drain_seconds,
-        HumanCount(report.credited_count),
-        HumanCount(report.refunded_count)
-    )
+pub(crate) fn describe_drain(report: &Report) -> Option<String> {
+    let (count, seconds) = (HumanCount(report.buffered_count?), report.drain_seconds?);
+    let endings = report.credited_count.zip(report.refunded_count).map(|(credited, refunded)| {
+        format!(": {} credited, {} refunded", HumanCount(credited), HumanCount(refunded))
+    });
+    let endings = endings.unwrap_or_default();
+    Some(format!("{count} held transfers final {seconds:.1} s after the heal{endings}"))
+}
+
+fn format_validity(report: &Report) -> String {
+    let warnings = report.warnings.iter().map(|warning| format!("Warning: {warning}"));
+    let unchecked = report.unchecked_expectations.iter();
+    let unchecked = unchecked.map(|limit| format!("Not measured, so not checked: {limit}"));
+    let reasons = report.invalid_reasons.iter().map(|it| format!("INVALID measurement: {it}"));
+    let verdict = match report.valid {
+        Some(true) => Some("Valid measurement: the baseline was steady, and steal time was low"),
+        Some(false) => None,
+        None => Some("Validity unknown: it needs a baseline of 10 s and the hosts' steal time"),
+    };
+    Vec::from_iter(warnings.chain(unchecked).chain(reasons).chain(verdict.map(String::from)))
+        .join("\n")
 }
 
 pub(crate) fn format_verdict(report: &Report) -> String {

@@ -8,6 +8,7 @@ use super::drain::CompleteDrain;
 use crate::accounts::AccountLayout;
 use crate::check::{Violations, check_history};
 use crate::context::Context;
+use crate::deferred_work::measure_deferred_work;
 use crate::evidence::Evidence;
 use crate::expectations::{check_run_expectations, check_step_expectations};
 use crate::history::{History, RegionHistory, Status, Totals, Transfer, to_seconds};
@@ -16,6 +17,7 @@ use crate::monitor::Sample;
 use crate::parallel::map_regions;
 use crate::report::{Checked, LinkDrain, Report};
 use crate::session::Recording;
+use crate::validity::check_validity;
 
 /// Everything that a run has recorded.
 pub struct RunRecord {
@@ -27,7 +29,9 @@ pub struct RunRecord {
     pub phases: Vec<Phase>,
     pub samples: Vec<Sample>,
     pub last_drain: Option<CompleteDrain>,
-    pub total_wan_bytes: u64,
+    /// The number of the first checkpoint that covers `last_drain`.
+    pub covering_checkpoint: Option<u64>,
+    pub total_wan_bytes: Option<u64>,
     /// The counters before set-up; absent for a new ledger.
     pub initial_sample: Option<Sample>,
     pub initial_totals: Vec<Totals>,
@@ -47,7 +51,8 @@ impl RunRecord {
             phases: Vec::new(),
             samples: Vec::new(),
             last_drain: None,
-            total_wan_bytes: 0,
+            covering_checkpoint: None,
+            total_wan_bytes: None,
             initial_sample: None,
             initial_totals: vec![Totals::default(); layout.currencies.len()],
             first_checkpoint: 1,
@@ -61,6 +66,7 @@ impl RunRecord {
         self.report_phases(context);
         self.report_drain(context, genesis);
         check_run_expectations(&context.scenario, &mut self.report);
+        check_validity(&mut self.report);
 
         let (mut report, mut violations) = (self.report, Violations::default());
         let mut history = History { regions: Vec::new(), initial_totals: self.initial_totals };
@@ -108,12 +114,7 @@ impl RunRecord {
             Measurements::compute(context, &self.recordings, &self.phases, &self.samples);
         for (phase, measured) in measurements.phases {
             let step = &context.scenario.steps[phase.step_index];
-            check_step_expectations(
-                &context.scenario,
-                phase,
-                &measured,
-                &mut self.report.failed_expectations,
-            );
+            check_step_expectations(&context.scenario, phase, &measured, &mut self.report);
             if let Some(label) = &step.label {
                 self.report.phases.insert(label.clone(), measured);
             }
@@ -128,12 +129,16 @@ impl RunRecord {
             let records =
                 self.recordings.iter().flat_map(|recording| recording.history.iter_transfers());
             let transfer_count = records.filter(|record| record.transfer.is_cross_region()).count();
-            if transfer_count > 0 {
-                report.wan_bytes_per_transfer = self.total_wan_bytes as f64 / transfer_count as f64;
-            }
+            report.wan_bytes_per_transfer =
+                divide_bytes(self.total_wan_bytes, transfer_count as u64);
             return;
         };
-        report.drain_seconds = to_seconds(drain.ended_at - drain.started_at);
+        report.drain_seconds = Some(to_seconds(drain.ended_at - drain.started_at));
+        let steps_end = self.phases.last().map_or(drain.ended_at, |phase| phase.last_sample.time);
+        let interval = drain.ended_at..steps_end;
+        report.deferred_work =
+            Some(measure_deferred_work(&self.samples, interval, self.covering_checkpoint));
+        let (mut total_count, mut credited_count, mut refunded_count) = (0, 0, 0);
         for (&(source, destination), range) in &drain.backlog {
             let initial =
                 self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
@@ -145,10 +150,14 @@ impl RunRecord {
                 holds.skip(skipped_count as usize).take(buffered_count as usize)
             {
                 payload_bytes += measure_payload(&context.layout, genesis, transfer);
-                report.credited_count += u64::from(status == Status::Settled);
-                report.refunded_count += u64::from(matches!(status, Status::Refunded(_)));
+                credited_count += u64::from(status == Status::Settled);
+                refunded_count += u64::from(matches!(status, Status::Refunded(_)));
             }
-            report.buffered_count += buffered_count;
+            total_count += buffered_count;
+            // Without the final outcomes, the transfers of the backlog are unknown.
+            if !self.is_complete {
+                continue;
+            }
             let ended_at = drain.find_end(&self.samples, (source, destination));
             let seconds = to_seconds((ended_at - drain.started_at).max(1));
             let goodput_mbit = payload_bytes as f64 * 8.0 / 1e6 / seconds;
@@ -158,9 +167,15 @@ impl RunRecord {
                 LinkDrain { buffered_count, payload_bytes, seconds, goodput_mbit },
             );
         }
-        report.wan_bytes_per_transfer =
-            drain.wan_bytes as f64 / report.buffered_count.max(1) as f64;
+        report.buffered_count = Some(total_count);
+        report.credited_count = self.is_complete.then_some(credited_count);
+        report.refunded_count = self.is_complete.then_some(refunded_count);
+        report.wan_bytes_per_transfer = divide_bytes(drain.wan_bytes, total_count);
     }
+}
+
+fn divide_bytes(bytes: Option<u64>, transfer_count: u64) -> Option<f64> {
+    bytes.filter(|_| transfer_count > 0).map(|bytes| bytes as f64 / transfer_count as f64)
 }
 
 /// Returns the holds toward `destination` and their final statuses, in the order of their channel.

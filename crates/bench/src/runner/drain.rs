@@ -36,7 +36,7 @@ pub struct CompleteDrain {
     /// The sequence numbers of the backlog.
     pub backlog: BTreeMap<Direction, Range<u64>>,
     /// What all links carried in that time.
-    pub wan_bytes: u64,
+    pub wan_bytes: Option<u64>,
 }
 
 impl CompleteDrain {
@@ -53,21 +53,21 @@ impl CompleteDrain {
 pub struct Drains {
     pub last_complete: Option<CompleteDrain>,
     pub last_heal_at: Timestamp,
-    /// Returns when a checkpoint first covered the last complete drain. It holds at most one task.
-    pub coverage: JoinSet<Timestamp>,
+    /// At most one [`wait_for_coverage`], for the last complete drain.
+    pub coverage: JoinSet<(Timestamp, u64)>,
     /// The time and the WAN byte count at which the current drain began.
-    origin: Option<(Timestamp, u64)>,
+    origin: Option<(Timestamp, Option<u64>)>,
     /// Where each direction's backlog starts.
     first_sequences: BTreeMap<Direction, u64>,
 }
 
 impl Drains {
-    pub fn note_heal(&mut self, sample: &Sample, directions: &[Direction], wan_bytes: u64) {
+    pub fn note_heal(&mut self, sample: &Sample, directions: &[Direction], wan_bytes: Option<u64>) {
         self.last_heal_at = sample.time;
         self.begin_drain(sample, directions, wan_bytes);
     }
 
-    fn begin_drain(&mut self, sample: &Sample, directions: &[Direction], wan_bytes: u64) {
+    fn begin_drain(&mut self, sample: &Sample, directions: &[Direction], wan_bytes: Option<u64>) {
         self.origin.get_or_insert((sample.time, wan_bytes));
         for &(source, destination) in directions {
             let resolved_count = sample.links[source][destination].resolved_count;
@@ -77,7 +77,8 @@ impl Drains {
 }
 
 impl Runner {
-    /// A timeout is a failed expectation, after which the run goes on.
+    /// A timeout, or an alarm that stops a region with a backlog, is a failed expectation, after
+    /// which the run goes on.
     pub(super) async fn wait_for_drain(
         &mut self,
         until_percent: f64,
@@ -108,10 +109,22 @@ impl Runner {
                     Ok(())
                 };
             }
-            if Instant::now() >= deadline {
-                let message = format!(
-                    "drain: {final_count} of {required_count} transfers are final after {timeout:?}"
-                );
+            let has_backlog = |region: usize| {
+                backlog.iter().any(|(&(source, destination), range)| {
+                    [source, destination].contains(&region)
+                        && sample.links[source][destination].resolved_count < range.end
+                })
+            };
+            // The other regions' backlogs may be enough for a partial drain.
+            let cause =
+                match self.monitor.check_alarms(|it| until_percent == 100.0 && has_backlog(it)) {
+                    Err(error) => Some(format!("and {error}")),
+                    Ok(()) => (Instant::now() >= deadline)
+                        .then(|| format!("after {timeout:?}{}", self.describe_down_replicas())),
+                };
+            if let Some(cause) = cause {
+                let message =
+                    format!("drain: {final_count} of {required_count} transfers are final {cause}");
                 stage.print_result(&message);
                 self.record.report.failed_expectations.push(message);
                 return Ok(());
@@ -142,7 +155,8 @@ impl Runner {
     ) -> Result<()> {
         let (started_at, initial_wan_bytes) =
             self.drains.origin.expect("delimit_backlog sets the origin");
-        let wan_bytes = self.count_wan_bytes().await? - initial_wan_bytes;
+        let wan_bytes =
+            self.count_wan_bytes().await?.zip(initial_wan_bytes).map(|(now, then)| now - then);
         self.drains.first_sequences.retain(|direction, _| !backlog.contains_key(direction));
         if self.drains.first_sequences.is_empty() {
             self.drains.origin = None;
@@ -171,19 +185,19 @@ fn count_final(backlog: &BTreeMap<Direction, Range<u64>>, sample: &Sample) -> u6
     backlog.iter().map(count_direction).sum()
 }
 
-/// Returns the time at which `region` first served a checkpoint that covers `heights`.
+/// Returns the time at which `region` first served a checkpoint that covers `heights`, and its number.
 async fn wait_for_coverage(
     context: Arc<Context>,
     auditor: Client,
     region: usize,
     heights: Vec<u64>,
-) -> Timestamp {
+) -> (Timestamp, u64) {
     loop {
         let reply = auditor.get_checkpoint(context.get_region_name(region), None).await;
         let checkpoint =
             reply.ok().and_then(|reply| convert_checkpoint(&context.layout, &reply).ok());
-        if checkpoint.is_some_and(|checkpoint| checkpoint.covers_heights(&heights)) {
-            return context.clock.read_time();
+        if let Some(checkpoint) = checkpoint.filter(|it| it.covers_heights(&heights)) {
+            return (context.clock.read_time(), checkpoint.number);
         }
         sleep(CHECKPOINT_POLL_INTERVAL).await;
     }

@@ -178,7 +178,8 @@ impl Runner {
             }
             ensure!(
                 Instant::now() < deadline,
-                "the regions reported no {action} within {EXTERNAL_CHANGE_TIMEOUT:?}"
+                "the regions reported no {action} within {EXTERNAL_CHANGE_TIMEOUT:?}{}",
+                self.describe_down_replicas()
             );
             sleep(EXTERNAL_POLL_INTERVAL).await;
         }
@@ -206,16 +207,11 @@ impl Runner {
         ));
     }
 
-    /// Returns the bytes that all links have carried, or 0 without a local cluster.
-    pub(super) async fn count_wan_bytes(&self) -> Result<u64> {
-        let Some(controller) = &self.controller else { return Ok(0) };
-        Ok(controller
-            .get_status()
-            .await?
-            .links
-            .iter()
-            .map(|link| link.statistics.forwarded_bytes)
-            .sum())
+    /// Returns the bytes that all links have carried, which only a local cluster's relay counts.
+    pub(super) async fn count_wan_bytes(&self) -> Result<Option<u64>> {
+        let Some(controller) = &self.controller else { return Ok(None) };
+        let links = controller.get_status().await?.links;
+        Ok(Some(links.iter().map(|link| link.statistics.forwarded_bytes).sum()))
     }
 }
 

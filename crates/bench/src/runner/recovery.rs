@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
+use tokio::task::JoinSet;
 
 use super::Runner;
 use crate::collect;
@@ -32,10 +33,16 @@ impl Runner {
             .progress
             .start_stage("Stopping the load and waiting until every transfer is final");
         self.end_faults().await?;
-        self.wait_until_healthy().await?;
+        if let Err(error) = self.wait_until_healthy(self.get_max_downtime(), &stage).await {
+            self.monitor.check_alarms(|_| true)?;
+            // The other replicas can still answer the lookups that the checker needs.
+            stage.print_result(&format!("{error:#}"));
+            self.record.errors.push(format!("{error:#}"));
+            self.replicas.restarts = JoinSet::new();
+        }
         let restarts = std::mem::take(&mut self.replicas.restarts).join_all().await;
         self.record.report.restart_seconds =
-            restarts.into_iter().flatten().max().unwrap_or_default().as_secs_f64();
+            restarts.into_iter().flatten().max().as_ref().map(Duration::as_secs_f64);
 
         // The load polls its sample of transfers during the first wait. A hold that either wait
         // leaves behind is not an error here: the checker reports it as a violation.
@@ -54,14 +61,17 @@ impl Runner {
     }
 
     pub(super) async fn collect_final_state(&mut self) -> Result<()> {
-        if let Err(error) = self.wait_for_final_checkpoint().await {
-            self.record.errors.push(format!("{error:#}"));
-        }
+        let result = self.wait_for_final_checkpoint().await;
+        // An idle ledger need not checkpoint its last blocks, but the final checkpoint covers a drain.
+        let final_at = result.is_ok().then(|| self.context.clock.read_time());
+        self.record.errors.extend(result.err().map(|error| format!("{error:#}")));
         if let Some(drain) = &self.drains.last_complete {
             let started_at = drain.started_at;
-            let covered_at = self.get_coverage_time().await;
+            let coverage = self.wait_for_drain_coverage().await;
+            self.record.covering_checkpoint = coverage.map(|(_, number)| number);
+            let covered_at = coverage.map(|(time, _)| time).into_iter().chain(final_at).min();
             self.record.report.checkpoint_covering_backlog_seconds =
-                to_seconds(covered_at - started_at);
+                covered_at.map(|time| to_seconds(time - started_at));
         }
         self.record.report.reconciliation =
             Some(self.auditor.get_reconciliation(self.context.get_region_name(0)).await?);
@@ -89,12 +99,10 @@ impl Runner {
         .map(drop)
     }
 
-    /// An idle ledger need not checkpoint its last blocks, but the final checkpoint covers a drain.
-    async fn get_coverage_time(&mut self) -> Timestamp {
-        let now = self.context.clock.read_time();
+    async fn wait_for_drain_coverage(&mut self) -> Option<(Timestamp, u64)> {
         let coverage =
             tokio::time::timeout(COVERAGE_TIMEOUT, self.drains.coverage.join_next()).await;
-        coverage.ok().flatten().and_then(Result::ok).map_or(now, |covered_at| covered_at.min(now))
+        coverage.ok().flatten().and_then(Result::ok)
     }
 
     async fn collect_outcomes(&mut self) -> Result<()> {

@@ -13,16 +13,25 @@ use crate::history::to_seconds;
 use crate::metrics::Phase;
 use crate::progress::Stage;
 use crate::scenario::{Action, Step};
+use crate::usage::UsageInterval;
 
 const MESSAGE_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the next step, which may stop a replica, waits for the metrics of a phase's end.
+const READING_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Runner {
     pub(super) async fn perform_steps(&mut self) -> Result<()> {
         let context = self.context.clone();
         let steps = &context.scenario.steps;
-        let mut gap_start = None;
+        let (mut gap_start, mut has_new_backlog) = (None, false);
         for (index, step) in steps.iter().enumerate() {
             let stage = self.progress.start_stage(&describe_step(step, index, steps.len()));
+            if matches!(step.action, Action::Heal(_)) {
+                let needs_eviction = std::mem::take(&mut has_new_backlog);
+                let count = if needs_eviction { self.evict_backlog(&stage).await? } else { 0 };
+                self.record_backlog(&self.monitor.get_sample(), count);
+            }
+            let first_reading = step.label.is_some().then(|| self.usage.start_reading().0);
             let first_sample = self.monitor.get_sample();
             let gap_origin = *gap_start.get_or_insert(first_sample.time);
             let stops_replica =
@@ -36,16 +45,28 @@ impl Runner {
             let result = self.perform_action(&step.action, &stage).await;
             result.with_context(|| format!("step {} ({}) failed", index + 1, step.name))?;
             oscillating_links.extend(self.links.list_oscillating(&context.scenario));
+            let (last_sample, mut usage) = (self.monitor.get_sample(), UsageInterval::default());
+            if let Some(first) = first_reading {
+                let (last, task) = self.usage.start_reading();
+                _ = tokio::time::timeout(READING_TIMEOUT, task).await;
+                usage = UsageInterval { first, last };
+            }
             self.record.phases.push(Phase {
                 step_index: index,
                 first_sample,
-                last_sample: self.monitor.get_sample(),
+                last_sample,
+                usage,
                 gap_origin,
                 last_heal_at: self.drains.last_heal_at,
                 next_disruption_at: None,
                 oscillating_links,
                 alarms: self.monitor.list_alarms(),
             });
+            if matches!(step.action, Action::Backlog { .. }) && self.links.has_cut() {
+                // Hours would have written it back gradually, and not just before the heal.
+                self.evict_history().await?;
+                has_new_backlog = true;
+            }
             // A commit gap that these faults open belongs to the step that follows them.
             if !stops_replica {
                 gap_start = None;

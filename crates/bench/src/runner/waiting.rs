@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tokio::time::{Instant, sleep};
 use zledger_client::api;
 
@@ -18,6 +18,8 @@ const REPLICA_TIMEOUT: Duration = Duration::from_mins(10);
 const PROGRESS_TIMEOUT: Duration = Duration::from_mins(2);
 /// Several times the interval between checkpoints.
 const CHECKPOINT_INTERVAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a replica that no supervisor of this machine runs may take to answer again.
+const MAX_REMOTE_DOWNTIME: Duration = Duration::from_secs(30);
 
 /// Polls `condition` until it returns `Ok`, and fails with its last `Err` after `timeout`.
 pub async fn wait_until<T>(
@@ -35,9 +37,72 @@ pub async fn wait_until<T>(
 }
 
 impl Runner {
-    /// Waits until every replica answers and is ready.
-    pub(super) async fn wait_until_healthy(&self) -> Result<()> {
-        wait_until(REPLICA_TIMEOUT, async || self.check_replicas(|_, _| Ok(()))).await
+    /// Waits until every replica answers and is ready. See [`Self::wait_for_replicas`].
+    pub(super) async fn wait_until_healthy(
+        &self,
+        max_downtime: Option<Duration>,
+        stage: &Stage,
+    ) -> Result<()> {
+        self.wait_for_replicas(max_downtime, stage, |_, _| Ok(())).await
+    }
+
+    /// A supervisor reports a replica that exits, so one that only starts slowly has no limit.
+    pub(super) fn get_max_downtime(&self) -> Option<Duration> {
+        self.controller.is_none().then_some(MAX_REMOTE_DOWNTIME)
+    }
+
+    /// Waits until [`Self::check_replicas`] passes. It fails at once on an alarm, a quarantine, or a
+    /// replica that has not answered for `max_downtime`.
+    async fn wait_for_replicas(
+        &self,
+        max_downtime: Option<Duration>,
+        stage: &Stage,
+        check: impl Fn(usize, &api::Status) -> Result<()>,
+    ) -> Result<()> {
+        let check_all = async || {
+            let down =
+                max_downtime.map(|it| self.monitor.list_down_replicas(it)).unwrap_or_default();
+            if !down.is_empty() {
+                return Ok(Err(anyhow!(down.join("; "))));
+            }
+            if let Err(error) = self.monitor.check_quarantines() {
+                return Ok(Err(error));
+            }
+            let result = self.check_replicas(&check);
+            result.inspect_err(|error| stage.set_message(error.to_string())).map(Ok)
+        };
+        self.wait_unless_stopped(REPLICA_TIMEOUT, check_all).await?
+    }
+
+    /// Like [`wait_until`], but fails at once if an alarm stops a region. A timeout also names the
+    /// replicas that are down.
+    async fn wait_unless_stopped<T>(
+        &self,
+        timeout: Duration,
+        condition: impl AsyncFnMut() -> Result<T>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            error = self.wait_for_alarm() => Err(error),
+            result = wait_until(timeout, condition) => {
+                result.map_err(|error| anyhow!("{error:#}{}", self.describe_down_replicas()))
+            }
+        }
+    }
+
+    async fn wait_for_alarm(&self) -> anyhow::Error {
+        loop {
+            match self.monitor.check_alarms(|_| true) {
+                Ok(()) => sleep(POLL_INTERVAL).await,
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Returns a suffix for the message of a timeout, which is empty if all replicas answer.
+    pub(super) fn describe_down_replicas(&self) -> String {
+        let descriptions = self.monitor.list_down_replicas(Duration::ZERO).into_iter();
+        descriptions.flat_map(|description| ["; ".to_owned(), description]).collect()
     }
 
     /// Waits until the changes up to `heights` are applied, checkpointed and mirrored everywhere,
@@ -58,11 +123,7 @@ impl Runner {
             ensure!(!status.has_background_work, "has background work");
             Ok(())
         };
-        let check_all = async || {
-            self.check_replicas(check_idle)
-                .inspect_err(|error| stage.set_message(error.to_string()))
-        };
-        wait_until(REPLICA_TIMEOUT, check_all).await
+        self.wait_for_replicas(self.get_max_downtime(), stage, check_idle).await
     }
 
     /// Waits until the latest checkpoint of `region` covers `heights` and satisfies `predicate`.
@@ -85,7 +146,7 @@ impl Runner {
             );
             Ok(checkpoint)
         };
-        wait_until(PROGRESS_TIMEOUT, read_checkpoint).await
+        self.wait_unless_stopped(PROGRESS_TIMEOUT, read_checkpoint).await
     }
 
     /// Returns a checkpoint that covers the present, or the latest one if the ledger makes no more.
@@ -110,7 +171,7 @@ impl Runner {
                 );
                 Ok(sample.count_buffered())
             };
-            buffered_count = wait_until(PROGRESS_TIMEOUT, read_lower_count).await?;
+            buffered_count = self.wait_unless_stopped(PROGRESS_TIMEOUT, read_lower_count).await?;
         }
         Ok(())
     }
@@ -118,23 +179,14 @@ impl Runner {
     /// Checks that every polled replica that was not removed answers, is ready, and passes `check`.
     fn check_replicas(&self, check: impl Fn(usize, &api::Status) -> Result<()>) -> Result<()> {
         for (region, name) in self.context.scenario.regions.iter().enumerate() {
-            let mut statuses = self.monitor.list_statuses(region);
-            let newest = statuses.iter().max_by_key(|status| status.height);
-            let mut expected: Vec<_> = (0..self.context.scenario.replica_count).collect();
-            expected.retain(|replica| newest.is_none_or(|it| it.members.contains(replica)));
-            statuses.retain(|status| expected.contains(&status.replica));
-            let expected_count = expected.len();
-            ensure!(
-                statuses.len() == expected_count,
-                "{} of {expected_count} replicas of {name} answer",
-                statuses.len()
-            );
-            for status in &statuses {
-                let (index, waiting_for) =
-                    (status.replica, status.waiting_for.as_deref().unwrap_or("a leader"));
+            let statuses = self.monitor.list_statuses(region);
+            for index in self.monitor.list_members(region) {
+                let Some(status) = statuses.iter().find(|status| status.replica == index) else {
+                    bail!("replica {name}-{index} does not answer")
+                };
+                let waiting_for = status.waiting_for.as_deref().unwrap_or("a leader");
                 ensure!(status.ready, "replica {name}-{index} waits for {waiting_for}");
-                check(region, status)
-                    .map_err(|error| anyhow::anyhow!("replica {name}-{index} {error}"))?;
+                check(region, status).map_err(|error| anyhow!("replica {name}-{index} {error}"))?;
             }
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! `zledger bench` and `zledger demo`.
 
 mod actions;
+mod measurements;
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -67,6 +68,13 @@ async fn wait_for_cluster(directory: &Path) -> ClusterStatus {
         Controller::new(cluster).get_status().await.ok()
     })
     .await
+}
+
+/// Makes `cluster` look like one on other hosts: without a supervisor or data directories.
+fn link_client_files(cluster: &TestCluster, directory: &Path) {
+    for name in ["cluster.json", "ca.pem", "trust-root.json", "credentials"] {
+        symlink(cluster.get_directory().join(name), directory.join(name)).unwrap();
+    }
 }
 
 fn to_pid(process_id: Option<u32>) -> Pid {
@@ -169,9 +177,7 @@ async fn existing_cluster_can_be_driven_twice_and_a_failed_expectation_fails_the
 async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     let directory = tempfile::tempdir().unwrap();
-    for name in ["cluster.json", "ca.pem", "trust-root.json", "credentials"] {
-        symlink(cluster.get_directory().join(name), directory.path().join(name)).unwrap();
-    }
+    link_client_files(&cluster, directory.path());
     let scenario = SINGLE_REGION
         .replace("[\"sg\"]", "[\"sg\", \"fra\"]")
         .replace("replica_count = 3", "replica_count = 1")
@@ -199,6 +205,11 @@ async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
     assert_eq!(link["buffered_count"], 500);
     assert!((500 * 25..500 * 45).contains(&link["payload_bytes"].as_u64().unwrap()), "{link}");
     assert!(link["goodput_mbit"].as_f64().unwrap() > 0.0);
+    for name in ["wan_bytes_per_transfer", "disk_bytes", "restart_seconds", "valid"] {
+        assert_eq!(report.get(name), Some(&Value::Null), "{name}");
+    }
+    assert_eq!(report["backlog_at_heal"]["evicted_replica_count"], 0);
+    assert!(report["warnings"].to_string().contains("page cache of 2 of 2 replicas"));
 }
 
 #[tokio::test]
