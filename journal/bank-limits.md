@@ -64,3 +64,26 @@ now 768 MiB.
 A wrong guess was that the resends held the rest. Letting each bank run only one large read of old
 blocks at a time gave peaks of 549 to 672 MiB in four runs, and was dropped. Its effect on latency could
 not be told from the noise, at load averages of 120 to 200 on 32 cores.
+
+## The isolation check has not passed
+
+`PROFILE=dev checks/isolation/run --seconds 5`, without the local flood, at load averages of 150 to 430
+on 32 cores. The baseline p99 of a transfer was 16 to 2,363 ms, so the ratios prove neither a success
+nor a failure. Each is the median of three runs.
+
+| Abuse | Transfer | Batch | Finality | Connection | Errors | Peak RSS, MiB |
+|---|---|---|---|---|---|---|
+| Rejections | 6.08 | 5.28 | 2.29 | 5.95 | 0 | 277 |
+| Accounts | 4.20 | 3.97 | 1.83 | 8.28 | 3 | 460 |
+| Namespaces | 1.14 | 1.15 | 1.02 | 0.87 | 749 | 354 |
+| Idle connections | 1.09 | 1.36 | 1.01 | 11.78 | 720 | 263 |
+| Abandoned work | 3.21 | 2.32 | 1.62 | 3.27 | 0 | 647 |
+| Cross-region | 2.87 | 2.66 | 1.30 | 2.19 | 0 | 281 |
+
+No replica ran out of memory or disk space. All but 10 errors are from two runs whose baseline p99 was
+over 2 s. Rejections slowed the other bank in every run. The likely cause is CPU: a refused batch is
+still parsed and looked up, because it may be a resend, and this abuser ignores `Retry-After`.
+
+Idle connections made some connects time out in every run, because their burst overflowed the listen
+backlog. With a backlog of 8,192, three runs of 3 s without the caps had no error, and a median
+connection ratio of 2.70.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -184,7 +184,7 @@ impl Process<'_> {
             genesis: self.genesis.clone(),
             api_urls: config.peers.iter().map(|peer| peer.api_url.clone()).collect(),
         };
-        let listener = (TcpListener::bind(config.api_address).await)
+        let listener = bind_api_listener(config.api_address)
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
         // Accepted sockets inherit it. It covers the last bytes of a reply, which hyper buffers.
         #[cfg(target_os = "linux")]
@@ -225,6 +225,16 @@ impl Process<'_> {
         }
         Ok(Exit::Restart)
     }
+}
+
+fn bind_api_listener(address: std::net::SocketAddr) -> io::Result<TcpListener> {
+    /// A burst of connections overflows the default backlog, and the kernel then drops other
+    /// clients' SYNs, which they repeat only after a second. `net.core.somaxconn` caps this.
+    const BACKLOG: u32 = 8192;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 /// Returns the runtime of the HTTP API.
