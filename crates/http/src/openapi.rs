@@ -105,8 +105,10 @@ impl Modify for CommonParts {
 fn deny_unknown_keys(schema: &mut RefOr<Schema>) {
     match schema {
         RefOr::T(Schema::OneOf(variants)) => variants.items.iter_mut().for_each(deny_unknown_keys),
-        RefOr::T(Schema::Object(object)) if !object.properties.is_empty() => {
-            object.additional_properties = Some(Box::new(AdditionalProperties::FreeForm(false)));
+        RefOr::T(Schema::Object(object)) if object.schema_type == openapi::Type::Object.into() => {
+            // A map already describes its values.
+            let closed = || Box::new(AdditionalProperties::FreeForm(false));
+            object.additional_properties.get_or_insert_with(closed);
             object.properties.values_mut().for_each(deny_unknown_keys);
         }
         _ => {}
