@@ -69,3 +69,24 @@ range (drains timed out).
 ## Limits
 
 Evidence for failed proofs, and proofs for the stream trees, came later: see `fork-detection.md`.
+
+## Parcels during an outage
+
+Every seal closed the open parcel, every 15 ms in any link mode. At 225 holds/s per channel, four hours
+left about 960,000 parcels of 3.4 holds, each with its own read, hash, command and queue message.
+`bench` submitted its backlog in 20 s, got 13,000 full parcels, and so measured another drain.
+
+| Option | Why not, or why |
+|---|---|
+| Seal rarely while a link is autonomous | A region whose other link is up still needs a seal every 15 ms |
+| Merge parcels at the destination's gateway | The source still reads, hashes and sends each one, and reads it again at the release. It would help a backlog that 0.1.0 stored |
+| **Leave the parcel open while the link may not send it** | The stored shape no longer depends on the arrival rate, so the benchmark's is the real one. It is an execution rule, and so needs protocol version 2 |
+
+Only the third was built. A head's tree of holds can now cover less than its `sent_count`, which two
+places had assumed. A flush took its extent from the first head whose `sent_count` reached the target;
+that head can precede the seal that closes the parcel, and the flush would never have ended. And the
+gateway accepted outcomes up to `sent_count`, and would have read a parcel that is not stored.
+
+Small parcels remain for the 3 s before a link is found silent, for a drain that an operator paused, and
+in a backlog from protocol version 1. [benchmark-realism.md](benchmark-realism.md) compares a real-time
+outage with a fast backlog.

@@ -55,3 +55,7 @@ first later entry.
 binary underneath it. Three seeds in eight of the simulator run mixed versions, with downgrades and
 activations at random times. The simulator's older release is the present code behind the version
 filter, so only the real upgrade shows that the old *decoder* agrees.
+
+Two runs of the real upgrade sent 40,983 and 25,445 transfers, and none failed. With the version of an
+append forced to 1, one of the first 240 seeds fails, with an entry on a machine that cannot decode it.
+That is rare because it needs a downgrade between the check and the machine's first later entry.
