@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 /// A pool of units shared among clients identified by `Key`.
 pub(crate) struct FairPool<Key> {
     capacity: usize,
+    /// The most that one client may hold, however much is free.
+    max_share: usize,
     usage: Mutex<Usage<Key>>,
 }
 
@@ -30,19 +32,23 @@ pub(crate) struct Permit<Key: Copy + Ord> {
 
 impl<Key: Copy + Ord> FairPool<Key> {
     pub fn new(capacity: usize) -> Arc<Self> {
+        Self::with_max_share(capacity, usize::MAX)
+    }
+
+    pub fn with_max_share(capacity: usize, max_share: usize) -> Arc<Self> {
         let usage = Mutex::new(Usage { total: 0, by_client: BTreeMap::new() });
-        Arc::new(Self { capacity, usage })
+        Arc::new(Self { capacity, max_share, usage })
     }
 
     pub fn count_held_units(&self, client: Key) -> usize {
         self.usage.lock().by_client.get(&client).copied().unwrap_or(0)
     }
 
-    /// Returns `None` if `client` would hold more than is free.
+    /// Returns `None` if `client` would hold more than is free, or than `max_share`.
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
         let Usage { total, by_client } = &mut *self.usage.lock();
         let held = by_client.entry(client).or_default();
-        if *held > 0 && *held + cost > self.capacity.saturating_sub(*total) {
+        if *held > 0 && *held + cost > self.capacity.saturating_sub(*total).min(self.max_share) {
             return None;
         }
         *held += cost;

@@ -118,7 +118,7 @@ fn discard_body(parts: &Parts, mut body: Body) {
 
 /// Keeps `permit` until the reply is written, so that replies which a client does not read count
 /// against its share.
-async fn attach_permit(response: Response, permit: Permit<Principal>) -> Response {
+pub(crate) async fn attach_permit(response: Response, permit: Permit<Principal>) -> Response {
     struct ReplyBuffer {
         bytes: Bytes,
         _permit: Permit<Principal>,

@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use zledger_client::api::OutcomeStatus::{Held, Settled};
 use zledger_client::api::{
-    AccountId, MAX_BATCH_ITEMS, OpenAccountRequest, ProblemCode, ReceiptMode,
+    AccountId, MAX_BATCH_ITEMS, MAX_PAGE_ITEMS, OpenAccountRequest, ProblemCode, ReceiptMode,
 };
-use zledger_client::{Client, Error, Method};
+use zledger_client::{Client, Error, FeedQuery, Method};
 use zledger_config::{ClusterFile, load_client_tls};
 use zledger_testbed::ReplicaName;
 
@@ -134,6 +134,34 @@ async fn read_floods_get_429_while_writes_and_other_banks_are_admitted() {
     assert_eq!(reads.len(), READ_SHARE + LARGE_READ_SHARE);
     reads.join_all().await.into_iter().for_each(|reply| drop(reply.unwrap()));
     region.cluster.check_invariants().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_in_flight_beyond_a_banks_memory_get_429() {
+    /// The full pages that one bank may have in flight.
+    const PAGE_SHARE: usize = 24;
+    const EXCESS: usize = 10;
+    let region = Region::start().await;
+    let [flooding, other] = region.pin_banks();
+    let path = format!("/v1/accounts/sg:1:1/statement?limit={MAX_PAGE_ITEMS}");
+    region.pause_followers().await;
+    let mut reads = JoinSet::new();
+    for _ in 0..PAGE_SHARE + EXCESS {
+        let (client, path) = (flooding.clone(), path.clone());
+        reads.spawn(async move { client.send_raw_request("sg", Method::GET, &path, "").await });
+    }
+    for _ in 0..EXCESS {
+        assert_overloaded(reads.join_next().await.unwrap().unwrap(), "196608 items");
+    }
+    for path in ["/v1/events?format=ndjson", "/v1/accounts/sg:1:1/statement?format=camt053"] {
+        let head = region.get_reply_head(path).await;
+        assert!(head.starts_with("HTTP/1.1 429"), "{head}");
+    }
+    let query = FeedQuery { limit: Some(MAX_PAGE_ITEMS), ..FeedQuery::default() };
+    let (page, ()) = tokio::join!(other.get_events("sg", &query), region.resume_followers());
+    assert!(!page.unwrap().events.is_empty());
+    reads.join_all().await.into_iter().for_each(|reply| drop(reply.unwrap()));
+    flooding.get_events("sg", &query).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -24,6 +24,7 @@ use crate::{
     decode::Query,
     error::{Error, Result},
     fair_queue::spawn_as_caller,
+    guard::attach_permit,
     render::{Renderer, append_json_line},
     service::Service,
 };
@@ -82,6 +83,7 @@ pub(crate) async fn get_events<B: Backend>(
     let start = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(query.limit, is_paged, request_count)?;
+    let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
     check_position(&*service.backend, start).await?;
     let reader = FeedReader {
         service: service.clone(),
@@ -96,7 +98,8 @@ pub(crate) async fn get_events<B: Backend>(
     let encoder = FeedEncoder { renderer: service.renderer.clone(), cursors };
     if !is_paged {
         let encode_page = move |page| encoder.encode_lines(page);
-        return stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await;
+        let response = stream_pages(service, NDJSON_CONTENT_TYPE, reader, encode_page).await?;
+        return Ok(attach_permit(response, permit).await);
     }
     let build_key =
         move |after_sequence| PageKey { start: PageStart::Feed { bank, after_sequence }, limit };
@@ -104,7 +107,9 @@ pub(crate) async fn get_events<B: Backend>(
         let next_key = page.has_more.then(|| build_key(page.end.sequence));
         JsonPage { body: encoder.encode_document(page), next_key }
     };
-    serve_page(service, build_key(start.sequence), start.sequence > 0, reader, encode_page).await
+    let key = build_key(start.sequence);
+    let response = serve_page(service, key, start.sequence > 0, reader, encode_page).await?;
+    Ok(attach_permit(response, permit).await)
 }
 
 /// Fails unless the chain has the block of `position`.

@@ -22,6 +22,7 @@ use crate::{
     },
     decode::{PathParameter, Query},
     error::{Error, Result},
+    guard::attach_permit,
     render::{Renderer, append_json_line, convert_time},
     service::Service,
 };
@@ -79,6 +80,7 @@ pub(crate) async fn get_account_statement<B: Backend>(
     };
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(parameters.limit, create_encoder.is_none(), request_count)?;
+    let permit = service.pools.reserve_pages(principal, limit, create_encoder.is_none())?;
     let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
     let cursor = match cursor_text {
         None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
@@ -92,13 +94,15 @@ pub(crate) async fn get_account_statement<B: Backend>(
     let renderer = service.renderer.clone();
     let Some(create_encoder) = create_encoder else {
         let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
-        return serve_page(service, key, cursor_text.is_some(), reader, encode_page).await;
+        let response = serve_page(service, key, cursor_text.is_some(), reader, encode_page).await?;
+        return Ok(attach_permit(response, permit).await);
     };
     let encode_page = move |(page, is_first)| {
         encode_lines(&renderer, &mut *create_encoder(request_time), page, is_first)
     };
-    stream_pages(service, create_encoder(request_time).get_content_type(), reader, encode_page)
-        .await
+    let content_type = create_encoder(request_time).get_content_type();
+    let response = stream_pages(service, content_type, reader, encode_page).await?;
+    Ok(attach_permit(response, permit).await)
 }
 
 impl StatementParameters {
