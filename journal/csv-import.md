@@ -61,5 +61,17 @@ Three of those variants (decomposed letters, no-break spaces, a space after each
 still paid again without a label. An unlabelled import has nothing to key a marker on, so it compares
 its unpaid rows with the payers' recent debits, ignoring the deadline and the reference's spelling.
 The same search finds a label that 0.1.0 used. The first version read the oldest 4 pages of 35 days,
-and missed a file imported seconds earlier by a payer with about 65,000 debits. It now halves the
-remaining period and reads the later half first. It remains bounded, so only a label is a guarantee.
+and missed a file imported seconds earlier by a payer with about 65,000 debits. The second read the
+latest 16 pages of 8 payers first, and still paid a changed row beyond that without a word. On a ledger
+of 0.1.0, it also paid a label's row again from another debit account.
+
+| Option for the search | Failure |
+|---|---|
+| Derive the id from the normalized row, and look it up | A rerun by 0.1.0 pays again, and 0.1.0's rows still need a search |
+| Read the whole history, with no limit | A large bank waits for minutes, or far longer on a slow link, with no explanation |
+| Keep the fingerprints and a feed cursor on the machine | Not built: each machine still reads everything once |
+| Read the whole history, and refuse beyond 5 million entries | Chosen. `--search-days` is the user's statement of what need not be checked |
+
+A labelled import needs no search on a ledger that began at protocol version 2, because 0.1.0 cannot
+read its trust root. A region that does not answer the label's lookup used to cause only a warning; it
+now needs `--skip-region`. `--allow-new-rows` would have served, but it also accepts changed rows.

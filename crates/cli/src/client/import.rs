@@ -6,9 +6,9 @@
 pub mod accounts;
 mod amount;
 mod derived_ids;
+mod earlier_debits;
 mod labels;
 mod receipts;
-mod recent_debits;
 mod report;
 mod sender;
 mod table;

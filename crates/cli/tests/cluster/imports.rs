@@ -4,7 +4,9 @@ use std::process::{Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
+use zledger_client::api::AccountId;
 
+use crate::compatibility::start_set;
 use crate::support::{BINARY, TestCluster, assert_failure, wait_until};
 
 const HEADER: &str = "debit_account,credit_account,amount,currency,reference\n";
@@ -153,6 +155,9 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
         ("amount,reference", "3,400"),
         ("amount,reference", "34,75"),
         ("amount,reference", "3.400,75"),
+        ("amount,reference", "3,400.75 eur"),
+        ("amount,reference", "34,75 \u{20ac}"),
+        ("amount,reference", "3400,000.75"),
         ("amount,note", "3, 400.75"),
         ("amount,reference,note", "3,400,000.75"),
         ("reference,amount", "3,400.75"),
@@ -163,6 +168,7 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
         ("\"3,400.75\",", &[][..], "3400.75"),
         ("\"3\",400", &[], "3.00"),
         ("3,4711", &[], "3.00"),
+        ("3,12 High Street", &[], "3.00"),
         ("3.50,400", &[], "3.50"),
         ("3,400", &["--no-omitted-cells"], "3.00"),
     ] {
@@ -203,7 +209,9 @@ async fn changed_row_under_a_used_label_is_paid_only_on_request() {
         let rows = format!("{kept}{changed}");
         assert_failure(&import(&rows, &["--label=wages", "--dry-run"]), "1 of 2 rows, from line 3");
     }
-    assert_failure(&import(original, &["--label=Wages "]), "was used before");
+    for label in ["--label=Wages ", "--label=\u{feff}wa\u{200b}ges", "--label=\u{ff57}ages"] {
+        assert_failure(&import(original, &[label]), "was used before");
+    }
     assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
 
     let extended = format!("{kept}{original}sg:1:1,sg:2:1,100,JPY,c,\n");
@@ -236,19 +244,74 @@ async fn respelled_row_without_a_label_is_paid_only_on_request() {
     assert!(import("008 Zo\u{eb},", &[]).status.success());
     assert!(import("007 Zoe\u{308},", &["--allow-new-rows"]).status.success());
     assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
+
+    // The match is beyond the limit, so the search has no result.
+    let limit = "--max-search-entries=10000";
+    assert_failure(&import("8 ZO\u{cb},", &[limit]), "bank 1 has more than 10000 entries");
+    assert_failure(&import("8 ZO\u{cb},", &["--search-days=1"]), "line 2 equals transfer");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
+    assert!(import("009,", &[limit, "--search-days=0"]).status.success());
+    assert!(import("010,", &[limit, "--label=new"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (50, 0));
+}
+
+#[tokio::test]
+async fn respelled_row_of_the_last_of_many_payers_is_found() {
+    let cluster = start_funded_cluster().await;
+    let payers: Vec<_> = (1000..1300).map(|number| AccountId::new("sg", 1_u16, number)).collect();
+    cluster.open_accounts(&payers, 100).await;
+    let format_row = |payer: &AccountId, reference| format!("{payer},sg:2:1,1,JPY,{reference},\n");
+    // The search reads the statements of few payers, and the feed for many.
+    for payer_count in [20, payers.len()] {
+        let (last, others) = payers[..payer_count].split_last().unwrap();
+        assert!(
+            run_import_on_new_machine(&cluster, &format_row(last, "a b"), &[]).status.success()
+        );
+        let rows: String = others.iter().map(|payer| format_row(payer, "new")).collect();
+        let rows = rows + &format_row(last, "a\u{a0}b");
+        let expected = format!("line {} equals transfer", payer_count + 1);
+        assert_failure(&run_import_on_new_machine(&cluster, &rows, &[]), &expected);
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+}
+
+#[tokio::test]
+async fn label_needs_an_answer_from_every_region_that_is_not_skipped() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    for (account, balance) in [("sg:1:1", 100), ("fra:1:1", 100), ("sg:2:1", 0), ("fra:2:1", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    let import = |rows: &str, options: &[&str]| run_import_on_new_machine(&cluster, rows, options);
+    assert!(import("fra:1:1,fra:2:1,1,JPY,,\n", &["--label=a"]).status.success());
+    let row = "sg:1:1,sg:2:1,1,JPY,,\n";
+    // A cut link leaves both regions answering.
+    cluster.controller.cut(None, false).await.unwrap();
+    assert!(import(row, &["--label=b"]).status.success());
+
+    cluster.kill_replicas(&[cluster.wait_for_leader("fra", None).await]).await;
+    assert_failure(&import(row, &["--label=a"]), "pass --skip-region fra");
+    assert_failure(&import(row, &["--label=c", "--skip-region=fr"]), "no region \"fr\"");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+    assert!(import(row, &["--label=c", "--skip-region=fra"]).status.success());
+    // The same file continues without the option.
+    assert!(import(row, &["--label=c"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
 }
 
 #[tokio::test]
 async fn label_that_was_used_without_a_marker_is_found() {
-    let cluster = start_funded_cluster().await;
-    let rows = "sg:1:1,sg:2:1,1,JPY,a,2999-01-01T00:00Z\nsg:1:1,sg:2:1,10,JPY,b,\n";
+    let cluster = start_set("0.1.0", |_| ()).await;
+    for (account, balance) in [("sg:1:71", 100), ("sg:1:72", 100), ("sg:2:71", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    let rows = "sg:1:71,sg:2:71,1,JPY,a,2999-01-01T00:00Z\nsg:1:71,sg:2:71,10,JPY,b,\n";
     // Release 0.1.0 sent the same ids, and nothing else. Here it stops after the first row.
     let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
     let id = list_members(&output, "id")[0].as_str().unwrap().to_owned();
-    let send = "transfer send sg:1:1 sg:2:1 1 JPY --reference a --deadline 2999-01-01T00:00Z";
+    let send = "transfer send sg:1:71 sg:2:71 1 JPY --reference a --deadline 2999-01-01T00:00Z";
     cluster.run_text(&format!("{send} --id {id}")).await;
 
-    for rows in [rows, &rows.replace("2999", "2998")] {
+    for rows in [rows, &rows.replace("2999", "2998"), &rows.replace("sg:1:71", "sg:1:72")] {
         assert_failure(
             &run_import_on_new_machine(&cluster, rows, &["--label=old"]),
             "was used before",
@@ -256,7 +319,7 @@ async fn label_that_was_used_without_a_marker_is_found() {
     }
     let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--allow-new-rows"]);
     assert!(output.status.success(), "{output:?}");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
+    assert_eq!(cluster.get_balances("sg:2:71").await, (11, 0));
 }
 
 #[tokio::test]

@@ -107,8 +107,19 @@ pub fn parse_amount(
 }
 
 /// Returns whether `text` is a number under either convention. After a decimal comma, it has no more
-/// decimals than `currency`, so that `100,4711` is an amount and an invoice number.
+/// decimals than `currency`, so that `100,4711` is an amount and an invoice number. A currency's
+/// code or symbol can follow, and the first group of thousands can be too long.
 pub fn is_amount(text: &str, currency: Currency) -> bool {
+    let text = text.to_ascii_uppercase();
+    let text = text.trim_end_matches(currency.code());
+    let text = text.trim_end_matches(|it: char| !it.is_alphanumeric());
+    let has_last_group = text.rsplit_once(',').and_then(|(_, last)| last.split_once('.'));
+    if has_last_group.is_some_and(|(group, fraction)| {
+        group.len() == 3 && is_digits(group) && is_digits(fraction)
+    }) && text.split(',').next().is_some_and(is_digits)
+    {
+        return true;
+    }
     let has_valid_fraction = |(_, fraction): (&str, &str)| {
         fraction.trim_end_matches('0').len() <= currency.decimal_count() as usize
     };

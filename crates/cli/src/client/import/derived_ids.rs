@@ -18,11 +18,11 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
-use zledger_client::api::{AccountId, StatementEntry, TransferRequest, Uuid};
+use zledger_client::api::{AccountId, TransferRequest, Uuid};
 
 use super::{
     Rows,
-    recent_debits::search_recent_debits,
+    earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
     sender::{Lane, Sender},
 };
 
@@ -91,13 +91,17 @@ pub fn check_rows_are_new(rows: &Rows<TransferRequest>, indexes: &[usize]) -> Re
     )
 }
 
-/// Fails if a row that is not recorded differs from a recent import's only in its deadline or in the
-/// spelling of its reference, as after the file was saved or generated again.
+/// Fails if a row that is not recorded differs from an earlier import's only in its deadline or in
+/// the spelling of its reference, as after the file was saved or generated again.
 pub async fn check_rows_are_unchanged(
     sender: &Sender<'_, TransferRequest>,
     rows: &Rows<TransferRequest>,
     recorded_indexes: &[usize],
+    search: &SearchArguments,
 ) -> Result<()> {
+    if recorded_indexes.len() == rows.items.len() {
+        return Ok(());
+    }
     let recorded_ids: HashSet<_> = recorded_indexes.iter().map(|&it| rows.items[it].id).collect();
     // Most searches find no debit with a derived id, and so need no map.
     let new_lines = LazyCell::new(|| {
@@ -108,14 +112,14 @@ pub async fn check_rows_are_unchanged(
         });
         pairs.collect::<HashMap<_, _>>()
     });
-    let find_changed = async |_: &Lane, payer: &AccountId, entries: &[StatementEntry]| {
-        Ok(entries.iter().filter(|it| !recorded_ids.contains(&it.id)).find_map(|it| {
-            let parties = [payer, it.counterparty.as_ref()?];
+    let find_changed = async |_: &Lane, debits: &[Debit]| {
+        Ok(debits.iter().filter(|it| !recorded_ids.contains(&it.id)).find_map(|it| {
+            let parties = [&it.payer, &it.payee];
             let fingerprint = compute_fingerprint(parties, &it.amount, it.reference.as_deref());
             Some((*new_lines.get(&fingerprint)?, it.id, it.time))
         }))
     };
-    let found = search_recent_debits(sender, &rows.items, find_changed).await;
+    let found = search_debits(sender, &rows.items, search, SearchScope::Payers, find_changed).await;
     let Some((line, id, time)) = found.context("nothing was sent")? else { return Ok(()) };
     bail!(
         "line {line} equals transfer {id} of {time}, except perhaps for its deadline or the \

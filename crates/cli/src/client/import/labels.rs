@@ -6,22 +6,26 @@
 //! always rejected, whose id is derived from the label and whose reference has the file's digest.
 //! Of two concurrent imports, only one can record that id.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use jiff::Timestamp;
 use sha2::{Digest, Sha256};
+use unicode_normalization::UnicodeNormalization;
 use zledger_client::{
     Client,
-    api::{AccountId, ProblemCode, StatementEntry, Transfer, TransferRequest, Uuid},
+    api::{AccountId, ProblemCode, Transfer, TransferRequest, Uuid},
 };
-use zledger_types::Genesis;
+use zledger_types::{Genesis, ProtocolVersion};
 
 use super::{
     Rows,
     derived_ids::compute_id,
-    recent_debits::search_recent_debits,
+    earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
     sender::{Lane, Sender, lookup_sent_transfers},
 };
 
@@ -30,7 +34,7 @@ const MARKER_DOMAIN: &str = "zledger import label 1";
 /// The two highest account numbers. If they exist, the marker's deadline still rejects it.
 const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999];
 const MARKERS_PER_LOOKUP: u64 = 64;
-/// A region that has no row must not hold up the import while it is unreachable.
+/// An unreachable region that has no row fails the import after this time.
 const OTHER_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The rows of one file under a label.
@@ -68,11 +72,13 @@ impl<'a> LabeledImport<'a> {
     }
 
     /// Fails if the label was last used for another file and a row is not recorded, unless
-    /// `allows_new_rows` is set.
+    /// `allows_new_rows` is set. Also fails if it cannot find out.
     pub async fn check_rows(
         &self,
         genesis: &Genesis,
         allows_new_rows: bool,
+        skipped_regions: &[String],
+        search: &SearchArguments,
     ) -> Result<NewMarkers<'a>> {
         let lanes = self.sender.list_lanes();
         let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
@@ -90,8 +96,8 @@ impl<'a> LabeledImport<'a> {
             if !allows_new_rows
                 && (has_other_file
                     || !recorded.is_empty()
-                    || self.has_marker_in_other_region(genesis).await
-                    || self.has_unmarked_import().await?)
+                    || self.has_marker_in_other_region(genesis, skipped_regions).await?
+                    || self.has_unmarked_import(genesis, search).await?)
             {
                 bail!(self.describe_new_rows(&new_indexes));
             }
@@ -115,9 +121,11 @@ impl<'a> LabeledImport<'a> {
         )
     }
 
-    /// Labels that differ only in case or white space share their markers.
+    /// Labels that differ only in case, white space, invisible characters or Unicode form share
+    /// their markers.
     fn compute_marker_id(&self, number: u64) -> Uuid {
-        let label = self.label.to_lowercase().replace(char::is_whitespace, "");
+        let characters = self.label.nfkc().flat_map(char::to_lowercase);
+        let label: String = characters.filter(|&it| is_visible(it)).collect();
         let hasher = Sha256::new_with_prefix(MARKER_DOMAIN).chain_update(number.to_le_bytes());
         let digest = hasher.chain_update(label).finalize();
         Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
@@ -149,41 +157,74 @@ impl<'a> LabeledImport<'a> {
         }
     }
 
-    /// Finds an earlier file whose debit accounts were in another region.
-    async fn has_marker_in_other_region(&self, genesis: &Genesis) -> bool {
+    /// Finds an earlier file whose debit accounts were in another region. Fails if it finds none
+    /// and a region does not answer.
+    async fn has_marker_in_other_region(
+        &self,
+        genesis: &Genesis,
+        skipped_regions: &[String],
+    ) -> Result<bool> {
         let lanes = self.sender.list_lanes();
         let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
-        let pairs = lanes.iter().flat_map(|lane| {
-            genesis.regions().iter().map(move |region| (lane, region.name.as_str()))
-        });
+        let regions = genesis.regions().iter().filter(|it| !skipped_regions.contains(&it.name));
+        let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
         let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
         let searches = pairs.map(async |(lane, region)| {
             let client = lane.client.with_timeout(OTHER_REGION_TIMEOUT);
-            let markers = self.read_markers(&client, region).await.inspect_err(|error| {
-                let bank = lane.bank;
-                eprintln!(
-                    "warning: cannot check if bank {bank} used the label in {region}: {error}"
-                )
-            });
-            markers.is_ok_and(|markers| markers.count > 0)
+            (region, self.read_markers(&client, region).await)
         });
-        join_all(searches).await.contains(&true)
+        let mut errors = BTreeMap::new();
+        for (region, result) in join_all(searches).await {
+            match result {
+                Ok(markers) if markers.count > 0 => return Ok(true),
+                Ok(_) => {}
+                Err(error) => _ = errors.insert(region, error),
+            }
+        }
+        let causes = errors.iter().map(|(region, error)| format!("{region} ({error})"));
+        let options = errors.keys().map(|region| format!("--skip-region {region}"));
+        ensure!(
+            errors.is_empty(),
+            "cannot check whether the label {:?} was used in {}.\n  \
+             If no file under this label had a debit account there, pass {}.",
+            self.label,
+            Vec::from_iter(causes).join(", "),
+            Vec::from_iter(options).join(" ")
+        );
+        Ok(false)
     }
 
     /// Finds an import under the label by release 0.1.0, which sent no marker.
-    async fn has_unmarked_import(&self) -> Result<bool> {
-        let find_labeled = async |lane: &Lane, _: &AccountId, entries: &[StatementEntry]| {
-            let ids: Vec<_> = entries.iter().map(|entry| entry.id).collect();
+    async fn has_unmarked_import(
+        &self,
+        genesis: &Genesis,
+        search: &SearchArguments,
+    ) -> Result<bool> {
+        // That release cannot read a later trust root, and so has imported nothing.
+        if genesis.protocol_version() > ProtocolVersion::V1 {
+            return Ok(false);
+        }
+        let find_labeled = async |lane: &Lane, debits: &[Debit]| {
+            let ids: Vec<_> = debits.iter().map(|debit| debit.id).collect();
             let debits = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
             Ok(debits.into_iter().flatten().any(|debit| self.is_labeled(debit)).then_some(()))
         };
-        Ok(search_recent_debits(self.sender, &self.rows.items, find_labeled).await?.is_some())
+        let (sender, transfers) = (self.sender, &self.rows.items);
+        Ok(search_debits(sender, transfers, search, SearchScope::Banks, find_labeled)
+            .await?
+            .is_some())
     }
 
     fn is_labeled(&self, transfer: Transfer) -> bool {
         let request = TransferRequest::from(transfer);
         request.id == compute_id(self.label, &request, 0)
     }
+}
+
+/// Excludes white space, the soft hyphen, the byte-order mark, and joiners and direction marks.
+fn is_visible(character: char) -> bool {
+    !character.is_whitespace()
+        && !matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 impl NewMarkers<'_> {

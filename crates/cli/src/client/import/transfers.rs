@@ -15,6 +15,7 @@ use super::{
     FileArguments, Item, Options, Rows,
     amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
     derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new, check_rows_are_unchanged},
+    earlier_debits::SearchArguments,
     labels::{LabeledImport, NewMarkers},
     load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
@@ -49,6 +50,12 @@ pub struct Arguments {
     /// ones, are further payments
     #[arg(long)]
     allow_new_rows: bool,
+    /// With a label: do not ask this region whether the label was used for its accounts; can be
+    /// repeated
+    #[arg(long, value_name = "NAME", requires = "label")]
+    skip_region: Vec<String>,
+    #[command(flatten)]
+    search: SearchArguments,
     /// Without an id column or a label: rows that were imported before are the same payments
     #[arg(long, conflicts_with = "label")]
     resume: bool,
@@ -65,6 +72,12 @@ pub struct Arguments {
 
 pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> Result<()> {
     let (file, genesis, mut has_ids) = (&arguments.file, load_genesis(options)?, false);
+    for name in &arguments.skip_region {
+        ensure!(
+            genesis.find_region(name).is_some(),
+            "--skip-region: the ledger has no region {name:?}"
+        );
+    }
     let rows = file.load_rows(&genesis, |text, genesis| {
         let table = Table::locate(text, &COLUMNS, &file.ignore_column)?;
         has_ids = table.has_column(ID_COLUMN_INDEX);
@@ -82,13 +95,14 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
             check_rows_are_new(&rows, &recorded_indexes)?;
         }
         if !arguments.allow_new_rows {
-            check_rows_are_unchanged(&sender, &rows, &recorded_indexes).await?;
+            check_rows_are_unchanged(&sender, &rows, &recorded_indexes, &arguments.search).await?;
         }
     }
     let mut label_markers = NewMarkers::default();
     if let Some(label) = &arguments.label {
         let import = LabeledImport::new(label, &sender, &rows);
-        let result = import.check_rows(&genesis, arguments.allow_new_rows).await;
+        let Arguments { allow_new_rows, skip_region, search, .. } = &arguments;
+        let result = import.check_rows(&genesis, *allow_new_rows, skip_region, search).await;
         label_markers = result.context("nothing was sent")?;
     }
     let reporter = Reporter::open(file, options.json)?;
