@@ -14,16 +14,18 @@ impl<P: Ports> Service<P> {
         self.context.limiter.record_memory(memory);
     }
 
-    /// Refuses `bank`'s unrecorded `requests` at a limit, before they cost the leader anything.
-    pub(super) async fn check_limits(
+    /// Returns the limit that refuses `bank`'s unrecorded `requests`, before they reach the leader.
+    pub(super) async fn find_limit_refusal(
         &self,
         bank: BankId,
         requests: &[Request],
-    ) -> Result<(), ServiceError> {
+    ) -> Result<Option<LimitRefusal>, ServiceError> {
         let limiter = &self.context.limiter;
-        limiter.check_requests(requests, self.ports.now()).map_err(|it| self.report_refusal(it))?;
+        if let Err(refusal) = limiter.check_requests(requests, self.ports.now()) {
+            return Ok(Some(refusal));
+        }
         if limiter.check_accounts(bank, count_openings(requests)).is_ok() {
-            return Ok(());
+            return Ok(None);
         }
         let ids = requests.iter().filter_map(|request| match *request {
             Request::OpenAccount(id, _) => Some(id),
@@ -31,7 +33,7 @@ impl<P: Ports> Service<P> {
         });
         let accounts = self.read_accounts(BTreeSet::from_iter(ids).into_iter().collect()).await?;
         let new_count = accounts.iter().filter(|account| account.is_none()).count();
-        limiter.check_accounts(bank, new_count as u64).map_err(|it| self.report_refusal(it))
+        Ok(limiter.check_accounts(bank, new_count as u64).err())
     }
 
     pub(super) fn report_refusal(&self, refusal: LimitRefusal) -> ServiceError {

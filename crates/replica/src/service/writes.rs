@@ -77,6 +77,7 @@ impl<P: Ports> Service<P> {
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
             matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
+        let mut limit_refusal = None;
         loop {
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
@@ -91,17 +92,24 @@ impl<P: Ports> Service<P> {
             self.check_own_history(&submission.requests)?;
             self.check_disk_limit(&submission.requests)?;
             self.check_channels(bank, &submission.requests)?;
-            self.check_limits(bank, &submission.requests).await?;
-            let result = if submission.requests.is_empty() {
-                // The status of a resent transfer must be current, like any other read.
-                self.read_state(deadline_us, |_| Ok(Vec::new())).await?
-            } else {
-                let (reply, receiver) = oneshot::channel();
-                self.ports.send(NodeInput::Submit { submission, deadline_us, reply });
-                let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
-                *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
-                result
-            };
+            if let Some(refusal) = limit_refusal.take()
+                && !submission.requests.is_empty()
+            {
+                return Err(self.report_refusal(refusal));
+            }
+            let result =
+                if let Some(refusal) = self.find_limit_refusal(bank, &submission.requests).await? {
+                    Err(SubmitError::Limited(refusal))
+                } else if submission.requests.is_empty() {
+                    // The status of a resent transfer must be current, like any other read.
+                    self.read_state(deadline_us, |_| Ok(Vec::new())).await?
+                } else {
+                    let (reply, receiver) = oneshot::channel();
+                    self.ports.send(NodeInput::Submit { submission, deadline_us, reply });
+                    let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
+                    *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
+                    result
+                };
             match result {
                 Ok(assigned) => {
                     let mut assigned = assigned.into_iter();
@@ -115,7 +123,11 @@ impl<P: Ports> Service<P> {
                         "this sender's share of the leader's queue is full".to_owned(),
                     ));
                 }
-                Err(SubmitError::Limited(refusal)) => return Err(self.report_refusal(refusal)),
+                // A resend has no limit, and only a current lookup recognises every resend.
+                Err(SubmitError::Limited(refusal)) => {
+                    limit_refusal = Some(refusal);
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {

@@ -2,6 +2,7 @@
 
 mod damage;
 mod devices;
+mod limits;
 mod members;
 mod old_blocks;
 mod quarantine;
