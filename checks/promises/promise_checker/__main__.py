@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--binary", type=Path, default="target/debug/zledger", help="the zledger executable")
+    add("--previous-binary", type=Path, help="start with this release, and upgrade under faults")
     add("--seed", type=int, default=1, help="seed of the workload and the fault schedule")
     add("--soak", action="store_true", help="add a long outage, and report the replicas' resources")
     add(
@@ -65,8 +66,9 @@ def parse_arguments() -> argparse.Namespace:
                 f"and be at most {soak.MAX_SECONDS}, got {arguments.seconds:g}"
             )
     arguments.rate = arguments.rate or rate
-    if not (path := arguments.check_record or arguments.binary).is_file():
-        parser.error(f"{path} does not exist")
+    for path in (arguments.check_record or arguments.binary, arguments.previous_binary):
+        if path and not path.is_file():
+            parser.error(f"{path} does not exist")
     return arguments
 
 
@@ -116,7 +118,10 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="zledger-promises-"))
     print(f"running 3 x {arguments.replicas} replicas in {directory}", file=sys.stderr)
     record = Record(arguments.seed)
-    cluster = Cluster(arguments.binary.resolve(), directory / "cluster", arguments.replicas)
+    previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
+    cluster = Cluster(
+        arguments.binary.resolve(), directory / "cluster", arguments.replicas, previous_binary
+    )
     try:
         asyncio.run(record_run(cluster, record, build_plan(arguments)))
     finally:

@@ -10,31 +10,37 @@ from itertools import count
 from uuid import UUID
 
 from .client import Call, Client
-from .cluster import Cluster
+from .cluster import Cluster, ClusterError
 from .faults import Injector
 from .history import ADMIN_COMMAND_PATH, SETTINGS_PATH
 from .record import Json
-from .workload import send_until_answered
+from .workload import ANSWER_TIMEOUT_SECONDS, send_until_answered
 
 # Small enough that the load fills a bank's share of the outbox within a round trip.
 SMALL_OUTBOX_COUNT = 2
 # The setting that identifies each command. Values this high have no effect within a run.
 FIRST_MAX_HOLD_DOWN_MS = 300_001
+SMALL_LIMITS = (
+    ("--writes-per-second=1", "--write-burst=3"),
+    ("--rejections-per-second=1", "--rejection-burst=3"),
+)
 
 
 class Administration(Injector):
     """Changes the settings and credentials of one region."""
 
-    def __init__(self, cluster: Cluster, client: Client, region: str) -> None:
-        """Seed the episodes of `region`."""
-        super().__init__(cluster, client, f"operator {region} {client.record.seed}")
+    def __init__(self, cluster: Cluster, client: Client, region: str, stage: str = "") -> None:
+        """Seed the episodes of `region` in `stage`."""
+        super().__init__(cluster, client, f"{stage}operator {region} {client.record.seed}")
         self._region = region
         self._commands: list[Call] = []
         self._numbers = count()
+        self._stage = stage
 
     async def run_episodes(self, end_time: float) -> None:
         """Run every episode in random order, and repeat until `end_time`."""
         episodes = [self._fill_outbox, self._limit_drain, self._revoke_credential]
+        episodes += [] if self.client.has_previous_release else [self._limit_bank]
         await self._change_settings({})
         while True:
             for episode in self.random.sample(episodes, len(episodes)):
@@ -89,11 +95,40 @@ class Administration(Injector):
             await asyncio.sleep(self.random.uniform(0, seconds))
             await self._send_command({"resume_drain": {}})
 
+    async def _limit_bank(self) -> None:
+        """Exhaust a bank's burst, and then resend its last recorded transfer to every replica."""
+        bank = self.client.banks[self._region][1]
+        options = f"--bank={bank}", f"--region={self._region}"
+        transfer = {"amount": "99999999.00", "currency": "EUR"}  # Counts as a rejection too.
+        transfer |= {"debit_account": f"{self._region}:{bank}:1"}
+        transfer |= {"credit_account": f"{self._region}:{bank}:2"}
+
+        def build_call() -> Call:
+            body = transfer | {"id": self._draw_id()}
+            return Call(f"bank-{bank}", self._region, "/v1/transfers", body, "POST")
+
+        await send_until_answered(self.client, recorded := build_call())
+        limits = self.random.choice(SMALL_LIMITS)
+        await self.administer("limits", "set", *options, *limits, self._draw_option())
+        deadline = self.client.get_time() + ANSWER_TIMEOUT_SECONDS
+        while True:
+            call, replica = build_call(), self.client.draw_replica(self._region, self.random)
+            exchange = await self.client.send_call(call, replica, 1)
+            if exchange.status == 429 and "limit" in exchange.reply:
+                break
+            if self.client.get_time() > deadline:
+                raise ClusterError(f"{limits} refused no write in time: {exchange}")
+            recorded = call if exchange.status == 200 else recorded
+            await asyncio.sleep(0.02)
+        await self._send_to_all(recorded)
+        await asyncio.sleep(self.random.uniform(0.5, 2))
+        await self.administer("limits", "reset", *options, self._draw_option())
+
     async def _revoke_credential(self) -> None:
         """Use a bank's new credential on every replica, before and after its revocation."""
         bank = self.client.banks[self._region][0]
         owner, account = f"bank-{bank}", f"{self._region}:{bank}:1"
-        name = f"{owner}-{next(self._numbers)}"
+        name = f"{self._stage}{owner}-{next(self._numbers)}"
         certificate = await self.cluster.create_certificate(owner, name)
         self.client.load_certificate(name, certificate, certificate.with_suffix(".key"))
         options = str(certificate), f"--region={self._region}"

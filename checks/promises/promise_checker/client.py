@@ -12,7 +12,8 @@ from typing import TypeAlias
 from urllib.parse import urlsplit
 
 from . import iso20022
-from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record
+from .formats import LATEST_VERSION
+from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record, get_unix_ms
 
 # Longer than a typical pause, so that a resumed replica answers the requests that it buffered.
 REQUEST_TIMEOUT_SECONDS = 8.0
@@ -43,6 +44,8 @@ class Client:
         self.record = record
         self.period_seconds = period_seconds  # The length of the statements' periods.
         self.is_final = False
+        # While true, a request may reach a replica that lacks the behaviour of this release.
+        self.has_previous_release = record.trust_root["version"] < LATEST_VERSION
         self._directory = directory
         self._start_time = time.monotonic()
         self._idle: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
@@ -111,7 +114,7 @@ class Client:
             if not exchange.is_truncated:
                 exchange.reply = {"transport_error": repr(error)}
         finally:
-            exchange.end = self.get_time()
+            exchange.end, exchange.end_unix_ms = self.get_time(), get_unix_ms()
             self.record.exchanges.append(exchange)
         return exchange
 

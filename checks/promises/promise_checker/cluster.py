@@ -3,7 +3,9 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
+import tomllib
 from pathlib import Path
 
 from .record import Json
@@ -14,6 +16,10 @@ SNAPSHOT_INTERVAL = 2_000
 START_TIMEOUT_SECONDS = 120
 COMMAND_TIMEOUT_SECONDS = 60
 ADMIN_TIMEOUT_SECONDS = 30
+# Adds the target of the link `clock-offset` in a replica's directory to its wall clock.
+CLOCK_SHIM = Path(__file__).parents[3] / "crates/cli/tests/cluster/clocks/shim.c"
+# Stands in for `zledger server --config FILE`, so that each replica has its own release.
+LAUNCHER = '#!/bin/sh\nexec "${3%/*}/zledger" "$@"\n'
 
 
 class ClusterError(Exception):
@@ -28,27 +34,51 @@ def format_load() -> str:
 class Cluster:
     """A local cluster of three regions in `directory`."""
 
-    def __init__(self, binary: Path, directory: Path, replica_count: int) -> None:
-        """Describe the cluster without starting it."""
+    def __init__(
+        self, binary: Path, directory: Path, replica_count: int, previous_binary: Path | None
+    ) -> None:
+        """Describe the cluster without starting it. `previous_binary`, if any, creates it."""
         self.directory = directory
-        self._binary = binary
+        self.binary = binary
+        self.previous_binary = previous_binary
         self._replica_count = replica_count
         self._process: asyncio.subprocess.Process | None = None
 
     async def start_processes(self) -> None:
         """Create or resume the cluster, and wait until it serves."""
+        if not self.previous_binary or self.directory.exists():
+            await self._start_supervisor(self.binary)
+            return
+        # A supervisor starts the replicas with whatever is at its own path.
+        installed_binary = self.get_scratch_path("zledger")
+        shutil.copy(self.previous_binary, installed_binary)
+        await self._start_supervisor(installed_binary)
+        for directory in (self.directory / "replicas").iterdir():
+            (directory / "zledger").symlink_to(self.previous_binary)
+        installed_binary.unlink()
+        installed_binary.write_text(LAUNCHER)
+        installed_binary.chmod(0o700)
+
+    async def _start_supervisor(self, binary: Path) -> None:
+        library = self.get_scratch_path("clock-shim.so")
+        compiler = await asyncio.create_subprocess_exec(
+            "cc", "-shared", "-fPIC", "-O2", "-o", library, CLOCK_SHIM
+        )
+        if await compiler.wait():
+            raise ClusterError(f"cannot compile {CLOCK_SHIM}")
         manifest = self.directory / "cluster.json"
         manifest.unlink(missing_ok=True)
         log_path = self.directory.with_suffix(".log")
         with log_path.open("ab") as log:
             self._process = await asyncio.create_subprocess_exec(
-                self._binary,
+                binary,
                 *("dev", "up", "--dir", self.directory, "--peer-proxies"),
                 *("--replicas", str(self._replica_count), "--banks", str(BANK_COUNT)),
                 *("--spares", "1"),
                 *("--snapshot-interval", str(SNAPSHOT_INTERVAL)),
                 stdout=log,
                 stderr=log,
+                env=os.environ | {"LD_PRELOAD": str(library)},
             )
         for _ in range(START_TIMEOUT_SECONDS * 10):
             if manifest.exists():
@@ -63,6 +93,21 @@ class Cluster:
         if self._process and self._process.returncode is None:
             self._process.send_signal(signal.SIGINT)
             await self._process.wait()
+
+    def replace_link(self, region: str, replica: int, name: str, target: str) -> None:
+        """Atomically point the symbolic link `name` in a replica's directory at `target`."""
+        directory = self._get_replica_directory(region, replica)
+        (directory / "new-link").symlink_to(target)
+        (directory / "new-link").rename(directory / name)
+
+    def clear_runtime_directory(self, region: str, replica: int) -> None:
+        """Remove what a reboot removes from a replica that does not run."""
+        config = (self._get_replica_directory(region, replica) / "server.toml").read_text()
+        for path in Path(tomllib.loads(config)["runtime_directory"]).iterdir():
+            path.unlink()
+
+    def _get_replica_directory(self, region: str, replica: int) -> Path:
+        return self.directory / "replicas" / f"{region}-{replica}"
 
     async def run_command(self, name: str, *arguments: str) -> bytes:
         """Run `zledger dev NAME ARGUMENTS`, and return its output."""
@@ -100,7 +145,7 @@ class Cluster:
     ) -> tuple[int, bytes, str]:
         """Run `zledger ARGUMENTS`, and return its exit code, output and error output."""
         process = await asyncio.create_subprocess_exec(
-            self._binary, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
+            self.binary, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
         )
         try:
             output, error = await asyncio.wait_for(process.communicate(), timeout_seconds)

@@ -11,9 +11,12 @@ import random
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import replace
 from itertools import count
+from typing import TypeAlias
 
+from .batches import build_large_batch
 from .client import Call, Client
 from .cluster import Cluster, ClusterError, format_load
+from .history import is_outcome_unknown
 from .progress import list_missing_progress
 from .record import Fault, Window
 from .workload import send_until_answered
@@ -22,6 +25,8 @@ PROGRESS_TIMEOUT_SECONDS = 60
 # After a timeout, which fails the run, waiting this long tells a slow replica from a stuck one.
 LATE_PROGRESS_SECONDS = 240
 PROBE_TIMEOUT_SECONDS = 1
+
+Episode: TypeAlias = Callable[[list[int]], Awaitable[None]]
 
 
 class Injector:
@@ -35,6 +40,10 @@ class Injector:
 
     async def run_episodes(self, end_time: float) -> None:
         """Run episodes until `end_time`, and undo their faults."""
+        raise NotImplementedError
+
+    async def run_random_episode(self) -> None:
+        """Run one episode, and undo its faults."""
         raise NotImplementedError
 
     async def run_command(self, *arguments: str) -> None:
@@ -65,6 +74,10 @@ class Injector:
             raise ClusterError(f"{message}; still stuck after {LATE_PROGRESS_SECONDS} s")
         record.errors.append(f"{message}; resumed at {self.client.get_time():.0f} s")
 
+    async def hold_regions(self, kind: str, regions: list[str]) -> None:
+        """Hold a window of `kind` in each of `regions` at once."""
+        await asyncio.gather(*(self.hold_window(kind, region) for region in regions))
+
     async def _wait_for_progress(
         self, window: Window, first_index: int, timeout_seconds: float
     ) -> list[str]:
@@ -82,16 +95,31 @@ class Injector:
 class RegionFaults(Injector):
     """The episodes of one region."""
 
-    def __init__(self, cluster: Cluster, client: Client, region: str) -> None:
-        """Seed the episodes of `region`."""
-        super().__init__(cluster, client, f"{region} {client.record.seed}")
+    def __init__(self, cluster: Cluster, client: Client, region: str, stage: str = "") -> None:
+        """Seed the episodes of `region` in `stage`."""
+        super().__init__(cluster, client, f"{stage}{region} {client.record.seed}")
         self.region = region
         self._replicas = client.members[region]
         self._minority = (client.replica_count - 1) // 2
 
     async def run_episodes(self, end_time: float) -> None:
         """Run a third of the episodes, so that the three regions cover all, then more."""
-        episodes: list[Callable[[list[int]], Awaitable[None]]] = [
+        episodes = self._list_episodes()
+        random.Random(self.client.record.seed).shuffle(episodes)
+        required = episodes[self.client.regions.index(self.region) :: len(self.client.regions)]
+        while required or self.client.get_time() < end_time:
+            await self._run_episode(required.pop() if required else self.random.choice(episodes))
+
+    async def run_random_episode(self) -> None:
+        """Run one episode."""
+        await self._run_episode(self.random.choice(self._list_episodes()))
+
+    async def _run_episode(self, episode: Episode) -> None:
+        await episode(await self.list_leader_first())
+        await self.wait_until_ready()
+
+    def _list_episodes(self) -> list[Episode]:
+        episodes: list[Episode] = [
             self._kill_minority,
             self._pause_minority,
             self._isolate_minority,
@@ -108,13 +136,10 @@ class RegionFaults(Injector):
             self._transfer_leadership,
             self._rotate_key_then_restore,
             self._replace_replica,
+            self._interrupt_batch,
         ]
-        random.Random(self.client.record.seed).shuffle(episodes)
-        required = episodes[self.client.regions.index(self.region) :: len(self.client.regions)]
-        while required or self.client.get_time() < end_time:
-            episode = required.pop() if required else self.random.choice(episodes)
-            await episode(await self._list_leader_first())
-            await self.wait_until_ready()
+        # A leader of the previous release does not wait for the current disks.
+        return episodes + ([] if self.client.has_previous_release else [self._reboot_old_disks])
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
         """Run the `dev` command `name` on each of `replicas`."""
@@ -127,7 +152,8 @@ class RegionFaults(Injector):
             *(self.hold_window("recovery", self.region, r) for r in self._replicas)
         )
 
-    async def _list_leader_first(self) -> list[int]:
+    async def list_leader_first(self) -> list[int]:
+        """Return the voters in random order after the leader, if one is known."""
         replicas = self.random.sample(self._replicas, len(self._replicas))
         call = Call("operator", self.region, "/v1/status")
         status = await self.client.send_call(call, replicas[0], PROBE_TIMEOUT_SECONDS)
@@ -199,7 +225,7 @@ class RegionFaults(Injector):
         for _ in range(4):
             await self.apply_fault("restart", replicas[:1])
             await asyncio.sleep(self.random.uniform(0.1, 1))
-            replicas = await self._list_leader_first()
+            replicas = await self.list_leader_first()
 
     async def _roll_back_quorum_member(self, replicas: list[int]) -> None:
         """Leave a majority running in which only a restored disk ever had the latest writes."""
@@ -213,6 +239,37 @@ class RegionFaults(Injector):
         await self.apply_fault("rejoin", lagging)
         await self._hold_region("no_majority")
         await self.apply_fault("restart", killed)
+
+    async def _reboot_old_disks(self, replicas: list[int]) -> None:
+        """Reboot the region. Old and lagging disks return first, and the few current ones last."""
+        majority, lagging = replicas[: -self._minority], replicas[-self._minority :]
+        current_count = self.random.randint(1, len(majority) // 2)
+        current, restored = majority[:current_count], majority[current_count:]
+        await self.apply_fault("isolate", lagging)
+        await self.apply_fault("save-disk", restored)
+        await self._hold_region("minority_down")
+        await self.apply_fault("kill", replicas)
+        for replica in replicas:
+            self.cluster.clear_runtime_directory(self.region, replica)
+        await self.apply_fault("rejoin", lagging)
+        await self.apply_fault("restore-disk", restored)
+        await self.apply_fault("restart", lagging)
+        # Longer than an election, and far below the 10 s for which the others wait.
+        await asyncio.sleep(self.random.uniform(1, 3))
+        await self.apply_fault("restart", current)
+
+    async def _interrupt_batch(self, replicas: list[int]) -> None:
+        """Restart the leader while it orders the parts of a batch, and resend an unknown one."""
+        call = build_large_batch(self.client, self.region, self.random)
+
+        async def restart_leader() -> None:
+            await asyncio.sleep(self.random.uniform(0, 0.03))
+            await self.apply_fault("restart", replicas[:1])
+
+        sending = self.client.send_call(call, self.random.choice(replicas[:2]))
+        exchange, _ = await asyncio.gather(sending, restart_leader())
+        if is_outcome_unknown(exchange):
+            await send_until_answered(self.client, call)
 
     async def _interrupt_catch_up(self, replicas: list[int]) -> None:
         """Restart any replicas while a minority catches up from empty or old disks."""
@@ -281,46 +338,56 @@ class RegionFaults(Injector):
 class LinkFaults(Injector):
     """The episodes of the links, and the outages that involve every region."""
 
-    def __init__(self, cluster: Cluster, client: Client) -> None:
-        """Seed the episodes."""
-        super().__init__(cluster, client, f"links {client.record.seed}")
+    def __init__(self, cluster: Cluster, client: Client, stage: str = "") -> None:
+        """Seed the episodes of `stage`."""
+        super().__init__(cluster, client, f"{stage}links {client.record.seed}")
+        self._episodes = [
+            self._cut_link,
+            self._cut_one_way,
+            self._degrade_link,
+            self._swing_round_trip,
+        ]
 
     async def run_outages(self) -> None:
         """Cut one link, then all links, then kill one region."""
         regions = self.client.regions
         await self.run_command("cut", *self.random.sample(regions, 2))
-        await self._hold_regions("partial_outage", regions)
+        await self.hold_regions("partial_outage", regions)
         await self.run_command("cut")
-        await self._hold_regions("outage", regions)
+        await self.hold_regions("outage", regions)
         await self.run_command("heal")
         killed, *survivors = self.random.sample(regions, len(regions))
         faults = RegionFaults(self.cluster, self.client, killed)
         await faults.apply_fault("kill", self.client.members[killed])
-        await self._hold_regions("partial_outage", survivors)
+        await self.hold_regions("partial_outage", survivors)
         await faults.apply_fault("restart", self.client.members[killed])
         await faults.wait_until_ready()
 
     async def run_detour(self) -> None:
         """Keep every link above the mode threshold until each region has flushed its outbox."""
         await self.run_command("set-link", "--rtt-ms=700")
-        await self._hold_regions("detour", self.client.regions)
+        await self.hold_regions("detour", self.client.regions)
         await self.run_command("set-link", "--rtt-ms=180")
 
     async def run_episodes(self, end_time: float) -> None:
         """Run every episode in random order, and repeat until `end_time`."""
-        episodes = [self._cut_link, self._cut_one_way, self._degrade_link, self._swing_round_trip]
+        episodes = self._episodes
         for index in count():
             if index >= len(episodes) and self.client.get_time() > end_time:
                 return
             if index % len(episodes) == 0:
                 self.random.shuffle(episodes)
-            await episodes[index % len(episodes)](self.random.sample(self.client.regions, 2))
-            await self.run_command("heal")
-            await self.run_command("set-link", "--rtt-ms=180", "--jitter-ms=0", "--loss-percent=0")
-            await asyncio.sleep(self.random.uniform(0, 2))
+            await self._run_episode(episodes[index % len(episodes)])
 
-    async def _hold_regions(self, kind: str, regions: list[str]) -> None:
-        await asyncio.gather(*(self.hold_window(kind, region) for region in regions))
+    async def run_random_episode(self) -> None:
+        """Run one episode."""
+        await self._run_episode(self.random.choice(self._episodes))
+
+    async def _run_episode(self, episode: Callable[[list[str]], Awaitable[None]]) -> None:
+        await episode(self.random.sample(self.client.regions, 2))
+        await self.run_command("heal")
+        await self.run_command("set-link", "--rtt-ms=180", "--jitter-ms=0", "--loss-percent=0")
+        await asyncio.sleep(self.random.uniform(0, 2))
 
     async def _cut_link(self, link: list[str]) -> None:
         await self.run_command("cut", *self.random.choice((link, [])))

@@ -6,6 +6,7 @@ a balance.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterable
 from itertools import cycle
 
@@ -37,9 +38,13 @@ async def read_final_state(client: Client, first_period: int) -> None:
     held = [key for key in recorded if history.first_events[key].event.kind == "hold"]
     await _send_calls(client, map(_build_proof_call, {*held, *recorded[::10]}))
     payees = {key: history.first_events[key].event.request.credit_account for key in held}
-    destinations = [key._replace(region=get_region(payee)) for key, payee in payees.items()]
-    await _send_calls(client, map(_build_proof_call, destinations))
-    await _send_calls(client, map(_build_status_call, destinations))
+    destinations = list(map(get_region, payees.values()))
+    await _send_calls(client, map(_build_proof_call, held, destinations))
+    await _send_calls(client, map(_build_status_call, held, destinations))
+    copies = [*recorded, *(key._replace(region=get_region(payees[key])) for key in held)]
+    await _send_calls(
+        client, (_build_ambiguous_call(k) for k, n in Counter(copies).items() if n > 1)
+    )
     await _read_feeds(client)
     await _read_statements(client, accounts, range(first_period, get_current_period(client) + 1))
     await _send_calls(client, [Call("auditor", r, "/v1/member-sets") for r in client.regions])
@@ -137,19 +142,25 @@ def _build_lookups(transfers: list[Key], accounts: list[str]) -> Iterable[Call]:
     for region, sender in sorted({(key.region, key.sender) for key in transfers}):
         ids = [key.id for key in transfers if (key.region, key.sender) == (region, sender)]
         for start in range(0, len(ids), LOOKUP_SIZE):
-            body = {"ids": ids[start : start + LOOKUP_SIZE]}
+            body = {"ids": ids[start : start + LOOKUP_SIZE], "source_region": region}
             yield Call(sender, region, "/v1/transfers/lookup", body, "POST")
     for region in sorted(set(map(get_region, accounts))):
         body = {"ids": [account for account in accounts if get_region(account) == region]}
         yield Call("auditor", region, "/v1/accounts/lookup", body, "POST")
 
 
-def _build_status_call(key: Key) -> Call:
-    return Call(key.sender, key.region, f"/v1/transfers/{key.id}")
+def _build_status_call(key: Key, region: str = "") -> Call:
+    path = f"/v1/transfers/{key.id}?source_region={key.region}"
+    return Call(key.sender, region or key.region, path)
 
 
-def _build_proof_call(key: Key, query: str = "") -> Call:
-    return Call(key.sender, key.region, f"/v1/transfers/{key.id}/proof{query}")
+def _build_ambiguous_call(key: Key) -> Call:
+    return Call(key.sender, key.region, f"/v1/transfers/{key.id}", expected_status=400)
+
+
+def _build_proof_call(key: Key, region: str = "", query: str = "") -> Call:
+    path = f"/v1/transfers/{key.id}/proof?source_region={key.region}{query}"
+    return Call(key.sender, region or key.region, path)
 
 
 async def _read_checkpoints(client: Client, first_transfer: Key) -> None:
@@ -160,5 +171,5 @@ async def _read_checkpoints(client: Client, first_transfer: Key) -> None:
         numbers = range(1, latest + 1)
         calls = [Call("auditor", region, f"/v1/checkpoints/{number}") for number in numbers]
         if region == first_transfer.region:
-            calls += [_build_proof_call(first_transfer, f"?checkpoint={n}") for n in numbers]
+            calls += [_build_proof_call(first_transfer, query=f"&checkpoint={n}") for n in numbers]
         await _send_calls(client, calls)

@@ -143,6 +143,7 @@ class Receipt(NamedTuple):
     signature: Signature
     events: list[ChainedEvent]
     path: list[bytes]
+    version: int
 
 
 class Step(NamedTuple):
@@ -205,7 +206,9 @@ def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
         ChainedEvent(header, Position(header.height, index), event, leaf)
         for index, (event, leaf) in enumerate(reader.read_list(reader.read_event), first_index)
     ]
-    return reader.finish_value(Receipt(header, signature, events, reader.read_path()))
+    return reader.finish_value(
+        Receipt(header, signature, events, reader.read_path(), reader.data[1])
+    )
 
 
 def decode_proof(text: str, regions: Sequence[str]) -> Proof:

@@ -1,5 +1,6 @@
 """Indexes a record by what each request asked and each reply stated. It judges nothing."""
 
+import math
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
@@ -12,6 +13,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 from . import iso20022
 from .formats import (
+    LATEST_VERSION,
     STATUS_CHANGES,
     ChainedEvent,
     MemberSet,
@@ -127,6 +129,15 @@ class History:
         end = bisect_right(self.exchanges, window.end, key=attrgetter("end"))
         return [item for item in self.exchanges[first:end] if window.contains_exchange(item)]
 
+    def find_activation(self) -> tuple[float, float]:
+        """Return the interval in which the regions activated the latest protocol version."""
+        for fault in self.record.faults:
+            if fault.arguments[0] == "activate-version":
+                return fault.start, fault.end
+        return (
+            (0, 0) if self.record.trust_root["version"] == LATEST_VERSION else (math.inf, math.inf)
+        )
+
     def index_checkpoints(self) -> dict[int, Json]:
         """Return a published document for each checkpoint number."""
         return {exchange.reply["number"]: exchange.reply for exchange in self.checkpoint_reads}
@@ -175,7 +186,7 @@ def get_query(exchange: Exchange) -> dict[str, str]:
     return dict(parse_qsl(urlsplit(exchange.path).query))
 
 
-def _is_outcome_unknown(exchange: Exchange) -> bool:
+def is_outcome_unknown(exchange: Exchange) -> bool:
     """Return whether a write may have taken effect although the reply does not say so."""
     return exchange.status in (NO_REPLY, 500) or (
         exchange.status == 503 and exchange.reply["code"] == "outcome_unknown"
@@ -246,7 +257,7 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
         for transfer_id, result in zip(
             exchange.body["ids"], exchange.reply["results"], strict=True
         ):
-            key = Key(exchange.region, exchange.credential, transfer_id)
+            key = Key(exchange.body["source_region"], exchange.credential, transfer_id)
             history.transfer_reads.append(TransferRead(exchange, key, result))
     elif match := re.fullmatch(r"/v1/accounts/([^/]+)", path):
         is_local = get_region(match[1]) == exchange.region
@@ -279,10 +290,8 @@ def _add_message(history: History, exchange: Exchange) -> None:
         is_duplicate = code == iso20022.DUPLICATE_CODE
         if item["id"] not in ids[:index]:
             _add_item(history, exchange, item, "id_conflict" if is_duplicate else code)
-        elif is_duplicate:
+        else:  # `message_repeats` checks its code.
             _add_item(history, exchange, item, "not_sent")
-        else:
-            raise ValueError(f"a second payment with the id {item['id']} is {code}")
     for uetr, code in [] if items else zip(ids, codes, strict=True):
         key = Key(exchange.region, exchange.credential, uetr)
         history.status_reports.append(StatusReport(exchange, key, None, code))
@@ -307,7 +316,7 @@ def _add_sdk_batch(history: History, exchange: Exchange) -> None:
 
 
 def _add_unanswered_items(history: History, exchange: Exchange, items: list[Json]) -> None:
-    status = "unknown" if _is_outcome_unknown(exchange) else "not_sent"
+    status = "unknown" if is_outcome_unknown(exchange) else "not_sent"
     for item in items:
         _add_item(history, exchange, item, status)
 
@@ -325,10 +334,11 @@ def _add_item(
 
 
 def find_key(history: History, exchange: Exchange, transfer_id: str) -> Key:
-    """Return the key of a transfer that is read. The workload's banks debit only at home."""
-    bank = int(get_query(exchange).get("bank") or exchange.credential.removeprefix("bank-"))
+    """Return the key of a transfer that is read. Without `source_region`, it is from home."""
+    query = get_query(exchange)
+    bank = int(query.get("bank") or exchange.credential.removeprefix("bank-"))
     home = next(r["name"] for r in history.record.trust_root["regions"] if bank in r["banks"])
-    return Key(home, f"bank-{bank}", transfer_id)
+    return Key(query.get("source_region", home), f"bank-{bank}", transfer_id)
 
 
 def _add_attempts(history: History, exchange: Exchange, path: str) -> None:
@@ -341,7 +351,7 @@ def _add_attempts(history: History, exchange: Exchange, path: str) -> None:
         request = _parse_request(exchange.credential, path.removesuffix("/batch"), body)
         item_status = reply["error"]["status"] if reply and "error" in reply else exchange.status
         result = reply if item_status == 200 else None
-        is_undecided = _is_outcome_unknown(exchange) and not exchange.expected_status
+        is_undecided = is_outcome_unknown(exchange) and not exchange.expected_status
         may_have_effect = item_status == 200 or is_undecided
         attempt = Attempt(exchange, body, request, result, item_status == 409, may_have_effect)
         if exchange.status == 200 and item_status not in (200, 409):

@@ -7,6 +7,7 @@ expires. No check therefore depends on the speed of the machine.
 import math
 from collections.abc import Iterable
 
+from .history import parse_time
 from .record import Exchange, Json, Window
 
 # The last segments of the paths that a region must serve while it is cut off.
@@ -17,9 +18,12 @@ REQUIRED_PROGRESS = {
     "partial_outage": {"new checkpoints"},
     "recovery": {"ready"},
     "detour": {"flush"},
+    "wrong_clocks": {"settled transfer", "local read", "current time"},
 }
 # A few checkpoints may have been committed before the fault and learned after it.
 NEW_CHECKPOINT_COUNT = 3
+# Replicas sample their clocks once a second, so a time this far into a window follows its faults.
+CURRENT_TIME_MS = 2_000
 
 
 def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list[str]:
@@ -40,11 +44,17 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
             checkpoint_numbers.append(exchange.reply["number"])
             if max(checkpoint_numbers) - min(checkpoint_numbers) >= NEW_CHECKPOINT_COUNT:
                 observed.add("new checkpoints")
+            observed |= {"current time"} if _has_current_time(exchange.reply, window) else set()
         elif exchange.path == "/readyz":
             observed.add("ready")
         elif exchange.path == "/v1/status" and _shows_flush(exchange.reply, sent_counts):
             observed.add("flush")
     return sorted(REQUIRED_PROGRESS.get(window.kind, set()) - observed)
+
+
+def _has_current_time(checkpoint: Json, window: Window) -> bool:
+    head = checkpoint["heads"].get(window.region)
+    return bool(head) and parse_time(head["time"]) > window.start_unix_ms + CURRENT_TIME_MS
 
 
 def _shows_flush(status: Json, sent_counts: dict[str, int]) -> bool:

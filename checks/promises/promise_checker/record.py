@@ -6,6 +6,7 @@ monotonic clock. An exchange's interval contains the time at which the cluster h
 
 import json
 import lzma
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -19,6 +20,11 @@ NOT_SENT = -1
 IMPORT_METHOD = "IMPORT"
 SDK_BATCH_METHOD = "SDK_BATCH"
 ANY_REPLICA = -1
+
+
+def get_unix_ms() -> int:
+    """Return the time of the checker's wall clock, which no fault steps."""
+    return time.time_ns() // 1_000_000
 
 
 @dataclass
@@ -41,6 +47,7 @@ class Exchange:
     is_truncated: bool = False  # `reply` is the part of a stream that arrived before it broke.
     certificate: str | None = None  # The name of a further certificate for `credential`.
     is_by_sdk: bool = False
+    end_unix_ms: int = field(default_factory=get_unix_ms)
 
     def get_route(self) -> str:
         """Return how a transfer was sent: `json`, `iso20022`, `import` or `sdk`."""
@@ -60,7 +67,7 @@ class Exchange:
 
 @dataclass
 class Fault:
-    """One `zledger dev` or `zledger admin` command."""
+    """One `zledger dev` or `zledger admin` command, or one `step-clock`."""
 
     start: float
     end: float
@@ -76,6 +83,7 @@ class Window:
     kind: str  # no_majority, isolated, cut_off, or a key of `progress.REQUIRED_PROGRESS`
     region: str
     replica: int | None = None
+    start_unix_ms: int = field(default_factory=get_unix_ms)
 
     def contains_exchange(self, exchange: Exchange) -> bool:
         """Return whether `exchange` went to this window's replicas and lies entirely within it."""

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 
 from .administration import Administration
 from .audits import run_audits, watch_regions
+from .batches import PEAK_WRITES_PER_SECOND, send_until_cut
 from .client import Call, Client
+from .clocks import ClockFaults
 from .cluster import Cluster, ClusterError
 from .faults import LinkFaults, RegionFaults, run_all_episodes
 from .final_reads import read_final_state
@@ -15,6 +17,7 @@ from .readers import follow_feed, get_current_period
 from .record import Record
 from .sdk import SdkCaller
 from .soak import inject_soak_faults
+from .upgrade import run_upgrade
 from .workload import Workload, send_until_answered
 
 
@@ -85,17 +88,22 @@ async def _run_load(cluster: Cluster, client: Client, workload: Workload, plan: 
 
 
 async def _inject_faults(cluster: Cluster, client: Client, workload: Workload, plan: Plan) -> None:
-    end_time = client.get_time() + plan.seconds
     # During an outage a region can serve remote reads only if it has had a checkpoint.
     for region, other in zip(client.regions, [*client.regions[1:], client.regions[0]], strict=True):
         path = f"/v1/accounts/{other}:{client.banks[other][0]}:1?min_checkpoint=3"
         await send_until_answered(client, Call("auditor", region, path))
     await watch_regions(cluster, client)
+    links, clocks = LinkFaults(cluster, client), ClockFaults(cluster, client)
+    if cluster.previous_binary:
+        await run_upgrade(cluster, client, LinkFaults(cluster, client, "upgrade"))
+    end_time = client.get_time() + plan.seconds
+    await links.administer("limits", "set", f"--peak-writes-per-second={PEAK_WRITES_PER_SECOND}")
+    await send_until_cut(client, client.regions[0], links.random)
+    await clocks.run_stages()
     if plan.outage_seconds:
         await inject_soak_faults(cluster, client, workload, plan.seconds, plan.outage_seconds)
         return
-    links = LinkFaults(cluster, client)
     await links.run_outages()
     regions = [RegionFaults(cluster, client, region) for region in client.regions]
     operators = [Administration(cluster, client, region) for region in client.regions]
-    await run_all_episodes([links, *regions, *operators], end_time)
+    await run_all_episodes([links, clocks, *regions, *operators], end_time)

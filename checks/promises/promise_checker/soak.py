@@ -9,6 +9,7 @@ import math
 
 from .administration import Administration
 from .client import Client
+from .clocks import ClockFaults
 from .cluster import Cluster
 from .faults import LinkFaults, RegionFaults, run_all_episodes
 from .record import Window
@@ -28,16 +29,16 @@ async def inject_soak_faults(
 ) -> None:
     """Inject faults for `seconds`, with every link cut for `outage_seconds` of them."""
     start = client.get_time()
-    links = LinkFaults(cluster, client)
+    links, clocks = LinkFaults(cluster, client), ClockFaults(cluster, client)
     regions = [RegionFaults(cluster, client, region) for region in client.regions]
     operators = [Administration(cluster, client, region) for region in client.regions]
     await sample_resources(cluster, client, "start")
     await links.run_outages()
     await links.run_detour()
     outage_start = start + FRACTION_BEFORE_OUTAGE * (seconds - outage_seconds)
-    await run_all_episodes([links, *regions, *operators], outage_start)
+    await run_all_episodes([links, clocks, *regions, *operators], outage_start)
     await _run_long_outage(links, regions, workload, outage_seconds)
-    await run_all_episodes([links, *regions, *operators], start + seconds)
+    await run_all_episodes([links, clocks, *regions, *operators], start + seconds)
     await sample_resources(cluster, client, "end")
 
 

@@ -25,6 +25,7 @@ from .sdk import SdkCaller
 
 STABLE_ACCOUNT_COUNT = 6  # For each bank. The first of each currency is hot.
 VOLATILE_ACCOUNT_COUNT = 4  # For each region. These are frozen, closed and replaced.
+GUEST_ACCOUNT_NUMBER = 100
 UNKNOWN_ACCOUNT_NUMBER = 99_999_999
 OPENING_BALANCE = 4_000
 MAX_AMOUNT = 1_000
@@ -43,7 +44,7 @@ async def send_until_answered(client: Client, call: Call, voter: int | None = No
     for attempt in count(len(client.record.exchanges)):
         index = attempt % client.replica_count if voter is None else voter
         exchange = await client.send_call(call, client.members[call.region][index])
-        if exchange.status in (200, 404, 409) and not exchange.is_truncated:
+        if exchange.status in (200, 404, 409, call.expected_status) and not exchange.is_truncated:
             return exchange
         if client.get_time() > deadline:
             break
@@ -72,6 +73,8 @@ class Workload:
             ]
             for region, banks in client.banks.items()
         }
+        # One bank also has an account in each other region, where it is a guest.
+        self._guest_bank = client.banks[client.regions[0]][0]
         self._volatile: dict[str, list[str]] = {region: [] for region in client.regions}
         self._transfers: dict[str, list[Json]] = {region: [] for region in client.regions}
         # A JSON transfer cannot have a payment's digest, so it never resends one of these.
@@ -88,6 +91,11 @@ class Workload:
             ]
             calls.append(Call(owner, region, "/v1/accounts/batch", {"items": items}, "POST"))
         calls += self._build_funding_calls(region)
+        guest = f"{region}:{self._guest_bank}:{GUEST_ACCOUNT_NUMBER}"
+        opening = {"id": guest, "currency": "EUR"}
+        issuance = {"id": self._draw_id(), "account": guest, "amount": "1000.00", "currency": "EUR"}
+        calls.append(Call(get_owner(guest), region, "/v1/accounts", opening, "POST"))
+        calls.append(Call("treasury", region, "/v1/issuances", issuance, "POST"))
         transfer = self._draw_transfer(accounts[0]) | {"credit_account": accounts[1]}
         for call in [*calls, self._build_transfer_call(transfer)]:
             await send_until_answered(self._client, call)
@@ -103,6 +111,7 @@ class Workload:
             self._send_batch: 2,
             self._send_racing_copies: 2,
             self._resend_transfer: 4,
+            self._reuse_id: 0.7,
             self._send_payments: 4,
             self._query_payments: 2,
             self._import_transfers: 0.5,
@@ -241,6 +250,22 @@ class Workload:
             transfer["id"] = transfer_id
         await self._send_call(self._build_transfer_call(transfer))
 
+    async def _reuse_id(self, region: str) -> None:
+        """Pay into `region` from every region under one id, and read each transfer there."""
+        if self._client.has_previous_release:
+            return
+        transfer = {"id": self._draw_id(), "credit_account": self._draw_account(region, "EUR")}
+        path = f"/v1/transfers/{transfer['id']}?bank={self._guest_bank}&source_region="
+
+        async def send_from(source: str) -> None:
+            account = f"{source}:{self._guest_bank}:{GUEST_ACCOUNT_NUMBER}"
+            body = transfer | {"debit_account": account, "amount": "0.01", "currency": "EUR"}
+            await self._send_with_retries(self._build_transfer_call(body))
+            await asyncio.sleep(self._random.uniform(0, 1))
+            await self._send_call(Call("auditor", region, path + source))
+
+        await asyncio.gather(*map(send_from, self._client.regions))
+
     async def _send_payments(self, region: str) -> None:
         """Send a pacs.008 with new payments, mixed with resends and conflicts."""
         accounts, payments = self._draw_bank_accounts(region), self._payments[region]
@@ -250,6 +275,8 @@ class Workload:
             payments.append(payment | {"reference": iso20022.format_reference(payment["id"])})
             items.append(payments[-1])
             earlier = self._random.choice(payments[-20:])
+            if self._client.has_previous_release and any(i["id"] == earlier["id"] for i in items):
+                continue
             if earlier["debit_account"] in accounts and self._draw_chance(0.4):
                 amount = format_amount(MAX_AMOUNT + 1, earlier["currency"])
                 items.append(earlier | ({"amount": amount} if self._draw_chance(0.3) else {}))
@@ -258,9 +285,11 @@ class Workload:
 
     async def _query_payments(self, region: str) -> None:
         """Send a pacs.028 for recent payments, also for those of the region's other bank."""
-        if payments := self._payments[region][-30:]:
+        owner, payments = get_owner(self._draw_account(region)), self._payments[region][-30:]
+        if self._client.has_previous_release:
+            payments = [item for item in payments if get_owner(item["debit_account"]) == owner]
+        if payments:
             body = {"ids": [payment["id"] for payment in self._random.choices(payments, k=3)]}
-            owner = get_owner(self._draw_account(region))
             await self._send_call(Call(owner, region, iso20022.PATH, body, "POST"))
 
     async def _import_transfers(self, region: str) -> None:

@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 
-from promise_checker.formats import Position, decode_receipt
+from promise_checker.formats import LATEST_VERSION, Position, decode_receipt
 from promise_checker.history import ADMIN_COMMAND_PATH, SETTINGS_PATH, History, get_position
 from promise_checker.model import Model
 from promise_checker.record import Exchange, Json
@@ -85,6 +85,18 @@ def _apply_replacements(history: History, region: str, voters: list[int]) -> lis
     return [index for index in range(len(voters) + len(faults)) if index not in removed]
 
 
+def check_protocol_versions(history: History, _: Model, findings: Findings) -> None:
+    """No receipt has the latest version before its activation, which every replica then keeps."""
+    start, end = history.find_activation()
+    for exchange, receipt in history.receipts:
+        if exchange.end < start:
+            findings.expect_true("early receipt", receipt.version < LATEST_VERSION, exchange)
+    for exchange in history.exchanges:
+        if exchange.path == SETTINGS_PATH and exchange.status == 200 and exchange.start > end:
+            version = exchange.reply["protocol_version"]
+            findings.expect_equal("active version", version, LATEST_VERSION, exchange)
+
+
 def check_audits(history: History, model: Model, findings: Findings) -> None:
     """No verifying command fails, and the auditor's replay counts the events of the model."""
     expected = Counter(
@@ -107,5 +119,6 @@ CHECKS = [
     Check("admin", check_admin_commands, ("receipt", "resend", "settings", "final settings")),
     Check("admin", check_revocation, ("recorded", "revoked read", "revoked write")),
     Check("admin", check_membership, ("replaced",)),
+    Check("admin", check_protocol_versions, ("active version",)),
     Check("P5", check_audits, (*AUDIT_COMMANDS, "channel"), needs_model=True),
 ]

@@ -32,6 +32,10 @@ def check_health(history: History, _: Model, findings: Findings) -> None:
 
 
 CHECKS = [
-    Check("liveness", check_progress, ("minority_down", "outage", "partial_outage", "recovery")),
+    Check(
+        "liveness",
+        check_progress,
+        ("minority_down", "outage", "partial_outage", "recovery", "wrong_clocks"),
+    ),
     Check("liveness", check_health, ("reply", "alarms")),
 ]

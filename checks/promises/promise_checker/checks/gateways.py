@@ -4,6 +4,7 @@
 is `not_sent` changed nothing.
 """
 
+from promise_checker import iso20022
 from promise_checker.history import History, Key, get_position
 from promise_checker.model import Model
 from promise_checker.record import IMPORT_METHOD
@@ -18,6 +19,16 @@ def check_gateway_content(history: History, _: Model, findings: Findings) -> Non
             chained = history.first_events.get(key)
             actual = chained and chained.event.request
             findings.expect_equal(exchange.get_route(), actual, request, exchange)
+
+
+def check_message_repeats(history: History, _: Model, findings: Findings) -> None:
+    """A second payment with one id in a message is `AM05`, never the first one's status."""
+    for exchange in history.exchanges:
+        if exchange.path == iso20022.PATH and exchange.status == 200 and "items" in exchange.body:
+            ids = [item["id"] for item in exchange.body["items"]]
+            for index, code in enumerate(iso20022.decode_statuses(exchange.reply, ids)):
+                if ids[index] in ids[:index]:
+                    findings.expect_equal("repeat", code, iso20022.DUPLICATE_CODE, exchange)
 
 
 def check_import_results(history: History, _: Model, findings: Findings) -> None:
@@ -36,5 +47,6 @@ def check_import_results(history: History, _: Model, findings: Findings) -> None
 
 CHECKS = [
     Check("routes", check_gateway_content, ("iso20022", "import", "sdk")),
+    Check("routes", check_message_repeats, ("repeat",)),
     Check("routes", check_import_results, ("exit code", "position")),
 ]

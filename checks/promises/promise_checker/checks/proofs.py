@@ -134,7 +134,8 @@ def check_checkpoint_log(history: History, _: Model, findings: Findings) -> None
     trust_root = build_trust_root(history)
     documents: dict[int, Json] = {}
     for exchange in history.checkpoint_reads:
-        document = exchange.reply | {"note": None}
+        # The previous release never withholds the totals, and has no field for that.
+        document = {"are_totals_withheld": False} | exchange.reply | {"note": None}
         first_seen = documents.setdefault(document["number"], document)
         findings.expect_equal("agreement", document, first_seen, exchange)
         with findings.expect_valid("note", exchange):

@@ -9,6 +9,7 @@ from promise_checker.history import (
     Key,
     get_key,
     get_position,
+    get_region,
     parse_transfer,
 )
 from promise_checker.model import Model
@@ -112,16 +113,33 @@ def check_majority_required(history: History, _: Model, findings: Findings) -> N
 
 
 def check_batch_order(history: History, _: Model, findings: Findings) -> None:
-    """The new items of a batch that was sent once are applied in order."""
+    """The new items of a batch are applied in order, also across blocks and across its resends."""
     positions: dict[int, list[tuple[int, Position]]] = {}
-    for (exchange, body, _request, result, *_flags), *copies in history.attempts.values():
-        if result and not copies and "/batch" in exchange.path:
+    for attempts in history.attempts.values():
+        exchange, body, _request, result, *_flags = attempts[-1]
+        if not result or "/batch" not in exchange.path:
+            continue
+        is_listed_once = len({id(attempt.exchange) for attempt in attempts}) == len(attempts)
+        if is_listed_once and all(attempt.exchange.body == exchange.body for attempt in attempts):
             item = exchange.body["items"].index(body), get_position(result)
             positions.setdefault(id(exchange), []).append(item)
     for items in positions.values():
         if len(items) > 1:
             in_item_order = [position for _index, position in sorted(items)]
-            findings.expect_equal("batch", in_item_order, sorted(in_item_order))
+            subject = "batch" if len({p.height for p in in_item_order}) == 1 else "several blocks"
+            findings.expect_equal(subject, in_item_order, sorted(in_item_order))
+
+
+def check_id_scopes(history: History, _: Model, findings: Findings) -> None:
+    """A read gets the transfer from the source region that it names, and never a guess."""
+    for exchange, key, result in history.transfer_reads:
+        if result:
+            source = get_region(result["debit_account"])
+            findings.expect_equal("source region", source, key.region, exchange)
+    for exchange in history.exchanges:
+        is_ambiguous = exchange.method == "GET" and exchange.expected_status == 400
+        if is_ambiguous and exchange.status in range(200, 429):
+            findings.expect_equal("ambiguous", exchange.reply.get("code"), "ambiguous_id", exchange)
 
 
 CHECKS = [
@@ -138,5 +156,6 @@ CHECKS = [
         ("applied", "rejection", "hold", "credit", "refusal"),
         needs_model=True,
     ),
-    Check("P1", check_batch_order, ("batch",)),
+    Check("P1", check_batch_order, ("batch", "several blocks")),
+    Check("P1", check_id_scopes, ("source region", "ambiguous")),
 ]
