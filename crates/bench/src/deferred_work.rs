@@ -8,7 +8,49 @@ use crate::report::DeferredWork;
 
 /// A replica has finished once it reports no background work for this long. A shorter pause may
 /// be the one between two merges.
-const MIN_IDLE_US: Timestamp = 1_000_000;
+pub const MIN_IDLE_US: Timestamp = 1_000_000;
+
+/// Finds when each replica begins its first long enough period in which a predicate holds.
+pub struct ReplicaWatch(Vec<Period>);
+
+struct Period {
+    /// Into the replicas of all regions.
+    index: usize,
+    start: Option<Timestamp>,
+    is_complete: bool,
+}
+
+impl ReplicaWatch {
+    /// Watches the replicas that answer in `sample`.
+    pub fn new(sample: &Sample) -> Self {
+        let states = sample.replicas.iter().flatten().enumerate();
+        let indexes = states.filter_map(|(index, state)| state.map(|_| index));
+        Self(indexes.map(|index| Period { index, start: None, is_complete: false }).collect())
+    }
+
+    pub fn record_sample(
+        &mut self,
+        sample: &Sample,
+        min_duration: Timestamp,
+        predicate: impl Fn(&ReplicaState) -> bool,
+    ) {
+        let states: Vec<_> = sample.replicas.iter().flatten().collect();
+        for period in self.0.iter_mut().filter(|period| !period.is_complete) {
+            let holds = states[period.index].as_ref().is_some_and(&predicate);
+            period.start = holds.then(|| period.start.unwrap_or(sample.time));
+            period.is_complete = period.start.is_some_and(|it| sample.time - it >= min_duration);
+        }
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.0.iter().filter(|period| !period.is_complete).count()
+    }
+
+    /// Returns the latest start of a period, once all are complete.
+    fn get_last_start(&self) -> Option<Timestamp> {
+        self.0.iter().filter_map(|period| period.start).max().filter(|_| self.count_pending() == 0)
+    }
+}
 
 /// `interval` runs from the end of the drain to the end of the last step, after which the load
 /// stops. `checkpoint` is the number of the first checkpoint that covers the drain.
@@ -18,21 +60,10 @@ pub fn measure_deferred_work(
     checkpoint: Option<u64>,
 ) -> DeferredWork {
     let samples: Vec<_> = samples.iter().filter(|it| interval.contains(&it.time)).collect();
-    // Returns when the last of the replicas that answer at the end of the drain began a period of
-    // `duration` in which `predicate` held.
     let measure = |duration: Timestamp, predicate: &dyn Fn(&ReplicaState) -> bool| {
-        let find_start = |index: usize| {
-            let mut start = None;
-            samples.iter().find_map(|sample| {
-                let state = sample.replicas.iter().flatten().nth(index)?;
-                start = state.as_ref().is_some_and(predicate).then(|| start.unwrap_or(sample.time));
-                start.filter(|start| sample.time - start >= duration)
-            })
-        };
-        let replicas = samples.first()?.replicas.iter().flatten().enumerate();
-        let starts = replicas.filter(|(_, state)| state.is_some()).map(|(it, _)| find_start(it));
-        let latest = starts.collect::<Option<Vec<_>>>()?.into_iter().max()?;
-        Some(to_seconds(latest - interval.start))
+        let mut watch = ReplicaWatch::new(samples.first()?);
+        samples.iter().for_each(|sample| watch.record_sample(sample, duration, predicate));
+        Some(to_seconds(watch.get_last_start()? - interval.start))
     };
     let is_current =
         |state: &ReplicaState| checkpoint.is_some_and(|it| state.readable_checkpoint >= it);

@@ -1,16 +1,55 @@
-//! Gives a fast-forwarded backlog the page cache of a long outage, and records its state.
+//! Gives a fast-forwarded backlog the state that a long outage leaves, and records that state.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 
 use super::Runner;
+use super::waiting::wait_until;
 use crate::data_directories::DataDirectories;
+use crate::deferred_work::{MIN_IDLE_US, ReplicaWatch};
+use crate::history::to_seconds;
 use crate::monitor::Sample;
 use crate::progress::Stage;
 use crate::report::BacklogAtHeal;
 
+/// A smaller backlog postpones too little work to wait for.
+const MIN_AGED_TRANSFER_COUNT: u64 = 200_000;
+/// The timeout has this many seconds, and as many again for each million transfers of a region.
+/// That is about four times the measured duration; see `journal/benchmark-realism.md`.
+const AGING_TIMEOUT_SECONDS: f64 = 30.0;
+
 impl Runner {
+    /// Completes what hours would have done gradually: the snapshots and merges that a backlog of
+    /// `transfer_count` per region postponed, and the writeback of its files.
+    pub(super) async fn age_backlog(&mut self, transfer_count: u64, stage: &Stage) -> Result<()> {
+        if transfer_count >= MIN_AGED_TRANSFER_COUNT {
+            let seconds = AGING_TIMEOUT_SECONDS * (1.0 + transfer_count as f64 / 1e6);
+            let first_sample = self.monitor.get_sample();
+            let mut watch = ReplicaWatch::new(&first_sample);
+            let check_idle = async || {
+                let sample = self.monitor.get_sample();
+                watch.record_sample(&sample, MIN_IDLE_US, |it| !it.has_background_work);
+                let busy_count = watch.count_pending();
+                stage.set_message(format!("{busy_count} replicas have background work"));
+                ensure!(
+                    busy_count == 0,
+                    "{busy_count} replicas have the backlog's background work"
+                );
+                Ok(to_seconds(sample.time - first_sample.time))
+            };
+            match wait_until(Duration::from_secs(seconds as u64), check_idle).await {
+                Ok(seconds) => {
+                    stage.print_result(&format!("no background work after {seconds:.1} s"))
+                }
+                Err(error) => self.add_warning(error.to_string(), stage),
+            }
+        }
+        self.evict_history().await.map(drop)
+    }
+
     /// Evicts the history of the local replicas, and returns their number.
-    pub(super) async fn evict_history(&self) -> Result<usize> {
+    async fn evict_history(&self) -> Result<usize> {
         let directories = DataDirectories::find_local(&self.context.cluster_file);
         tokio::task::spawn_blocking(move || directories.evict_history()).await?
     }

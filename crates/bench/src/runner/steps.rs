@@ -62,9 +62,10 @@ impl Runner {
                 oscillating_links,
                 alarms: self.monitor.list_alarms(),
             });
-            if matches!(step.action, Action::Backlog { .. }) && self.links.has_cut() {
-                // Hours would have written it back gradually, and not just before the heal.
-                self.evict_history().await?;
+            if let Action::Backlog { transfers, .. } = step.action
+                && self.links.has_cut()
+            {
+                self.age_backlog(transfers, &stage).await?;
                 has_new_backlog = true;
             }
             // A commit gap that these faults open belongs to the step that follows them.
