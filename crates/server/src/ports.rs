@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
-use crossbeam_channel::{Receiver, Sender, unbounded};
-use tokio::sync::mpsc;
+use tokio::sync::mpsc::{UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel};
 use zledger_replica::{
     CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, SheddingClass,
     SnapshotJob, WriteBatch,
@@ -22,7 +21,7 @@ use crate::queue::{Budget, Charge, Queued};
 use crate::scheduling::ThreadClass;
 
 pub(crate) struct Senders {
-    node: mpsc::UnboundedSender<Queued<NodeInput>>,
+    node: Sender<Queued<NodeInput>>,
     log: Sender<Queued<WriteBatch>>,
     executor: Sender<Queued<ExecutorInput>>,
     pub gateway: Sender<Queued<GatewayInput>>,
@@ -32,7 +31,7 @@ pub(crate) struct Senders {
 }
 
 pub(crate) struct Receivers {
-    pub node: mpsc::UnboundedReceiver<Queued<NodeInput>>,
+    pub node: Receiver<Queued<NodeInput>>,
     pub log: Receiver<Queued<WriteBatch>>,
     pub executor: Receiver<Queued<ExecutorInput>>,
     pub gateway: Receiver<Queued<GatewayInput>>,
@@ -42,8 +41,8 @@ pub(crate) struct Receivers {
 }
 
 pub(crate) fn create_queues() -> (Senders, Receivers) {
-    let (node, log, executor) = (mpsc::unbounded_channel(), unbounded(), unbounded());
-    let (gateway, mirror, calls, snapshots) = (unbounded(), unbounded(), unbounded(), unbounded());
+    let (node, log, executor) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let (gateway, mirror, calls, snapshots) = (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
     let senders = Senders {
         node: node.0,
         log: log.0,

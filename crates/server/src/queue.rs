@@ -1,7 +1,11 @@
-//! Byte limits on the inputs that no upstream window bounds.
+//! The queues of the actors' threads, and byte limits on the inputs that no upstream window bounds.
 
 use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::Instant;
 
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The charge for a queue slot and an allocation, which bounds the number of empty inputs.
@@ -53,9 +57,87 @@ impl Budget {
     }
 }
 
+/// Receives on a thread without a runtime. It parks as soon as the queue is empty, where
+/// crossbeam's receiver first calls `sched_yield` several times. See `journal/leader-cost.md`.
+pub(crate) struct BlockingReceiver<T> {
+    queue: UnboundedReceiver<T>,
+    waker: Waker,
+}
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+impl<T> BlockingReceiver<T> {
+    /// Must be called on the thread that receives.
+    pub fn new(queue: UnboundedReceiver<T>) -> Self {
+        Self { queue, waker: Arc::new(ThreadWaker(thread::current())).into() }
+    }
+
+    /// Returns the next item without waiting. A queue without senders is treated as empty.
+    pub fn try_receive(&mut self) -> Option<T> {
+        match self.queue.poll_recv(&mut Context::from_waker(&self.waker)) {
+            Poll::Ready(item) => item,
+            Poll::Pending => None,
+        }
+    }
+
+    /// Waits for the next item. Returns `None` only once `deadline` has passed.
+    pub fn receive_until(&mut self, deadline: Option<Instant>) -> Option<T> {
+        loop {
+            if let Some(item) = self.try_receive() {
+                return Some(item);
+            }
+            match deadline {
+                Some(deadline) => {
+                    thread::park_timeout(deadline.checked_duration_since(Instant::now())?);
+                }
+                None => thread::park(),
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tokio::sync::mpsc::unbounded_channel;
+
     use super::*;
+
+    #[test]
+    fn receiver_is_woken_for_every_item() {
+        let ((requests, request_queue), (replies, reply_queue)) =
+            (unbounded_channel(), unbounded_channel());
+        let echo = thread::spawn(move || {
+            let mut queue = BlockingReceiver::new(request_queue);
+            (0..200).for_each(|_| replies.send(queue.receive_until(None)).unwrap());
+        });
+        let mut queue = BlockingReceiver::new(reply_queue);
+        for number in 0..200 {
+            requests.send(number).unwrap();
+            let deadline = Instant::now() + Duration::from_secs(600);
+            assert_eq!(queue.receive_until(Some(deadline)), Some(Some(number)));
+        }
+        echo.join().unwrap();
+    }
+
+    #[test]
+    fn receiver_without_senders_returns_its_items_and_then_waits_for_the_deadline() {
+        let (sender, queue) = unbounded_channel();
+        sender.send("item").unwrap();
+        drop(sender);
+        let mut queue = BlockingReceiver::new(queue);
+        assert_eq!(queue.receive_until(Some(Instant::now())), Some("item"));
+        let deadline = Instant::now() + Duration::from_millis(5);
+        assert_eq!(queue.receive_until(Some(deadline)), None);
+        assert!(Instant::now() >= deadline);
+    }
 
     #[test]
     fn budget_bounds_empty_inputs_and_recovers_when_they_leave() {

@@ -6,13 +6,12 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crossbeam_channel::Receiver;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use zledger_replica::{Actor, Health, Node, NodeInput, Recovery, Replica, Service};
 
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
-use crate::queue::Queued;
+use crate::queue::{BlockingReceiver, Queued};
 use crate::scheduling::ThreadClass::{self, Background, Bulk, Foreground};
 
 /// The most inputs that an actor handles between two polls.
@@ -36,7 +35,7 @@ pub(crate) fn start_actors(
         "preallocation",
         Bulk,
         replica.preallocation,
-        crossbeam_channel::never(),
+        mpsc::unbounded_channel().1,
     )?;
     spawner.spawn_actor("executor", Bulk, replica.executor, receivers.executor)?;
     spawner.spawn_actor("gateway", Bulk, replica.gateway, receivers.gateway)?;
@@ -85,20 +84,20 @@ impl Spawner {
         name: &'static str,
         class: ThreadClass,
         mut actor: A,
-        inputs: Receiver<Queued<A::Input>>,
+        queue: UnboundedReceiver<Queued<A::Input>>,
     ) -> io::Result<()> {
         self.spawn_thread(name, class, move |ports| {
+            let mut queue = BlockingReceiver::new(queue);
             let mut is_promoted = false;
             loop {
                 if actor.is_on_write_path() != is_promoted {
                     is_promoted = !is_promoted;
                     if is_promoted { Foreground } else { class }.enter();
                 }
-                let first = match actor.poll(ports)? {
-                    Some(wake_time_us) => inputs.recv_deadline(ports.to_instant(wake_time_us)).ok(),
-                    None => inputs.recv().ok(),
-                };
-                for input in first.into_iter().chain(inputs.try_iter()).take(MAX_INPUT_BATCH) {
+                let deadline = actor.poll(ports)?.map(|time_us| ports.to_instant(time_us));
+                let first = queue.receive_until(deadline);
+                let rest = std::iter::from_fn(|| queue.try_receive());
+                for input in first.into_iter().chain(rest).take(MAX_INPUT_BATCH) {
                     actor.handle(input.into_input(), ports)?;
                 }
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use crossbeam_channel::Sender;
 use tokio::runtime::Runtime;
+use tokio::sync::mpsc::UnboundedSender;
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
 use zledger_types::{Genesis, Lane, Listing, ProtocolVersion, RegionId, Signer};
@@ -30,7 +30,7 @@ pub(crate) fn start(
     genesis: &Arc<Genesis>,
     signer: &Signer,
     authenticator: Arc<Authenticator>,
-    gateway: Sender<Queued<GatewayInput>>,
+    gateway: UnboundedSender<Queued<GatewayInput>>,
 ) -> anyhow::Result<Wan> {
     let peers = config.remote_regions.iter().map(|remote| {
         let name = &remote.name;
