@@ -45,7 +45,10 @@ pub(crate) fn start_actors(
     spawner.spawn_thread("node", Foreground, move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             peer_network.start(peer_listener, ports)?;
-            run_node(replica.node, receivers.node, ports).await
+            // Tokio calls `epoll_wait` each time that another task wakes the future of `block_on`,
+            // but not when it wakes a task. See `journal/leader-cost.md`.
+            let task = tokio::spawn(run_node(replica.node, receivers.node, ports.clone()));
+            task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
         })
     })?;
     Ok((replica.service, failure_receiver))
@@ -108,12 +111,12 @@ impl Spawner {
 async fn run_node(
     mut node: Node,
     mut queue: UnboundedReceiver<Queued<NodeInput>>,
-    ports: &ServerPorts,
+    ports: ServerPorts,
 ) -> io::Result<Infallible> {
     let mut inputs = Vec::new();
     let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
     loop {
-        let wake_time_us = node.poll(ports)?.expect("the node always has a next tick");
+        let wake_time_us = node.poll(&ports)?.expect("the node always has a next tick");
         let deadline = ports.to_instant(wake_time_us).into();
         if timer.deadline() != deadline {
             timer.as_mut().reset(deadline);
@@ -127,6 +130,6 @@ async fn run_node(
             _ = queue.recv_many(&mut inputs, MAX_INPUT_BATCH) => {}
             () = &mut timer => {}
         }
-        inputs.drain(..).try_for_each(|input| node.handle(input.into_input(), ports))?;
+        inputs.drain(..).try_for_each(|input| node.handle(input.into_input(), &ports))?;
     }
 }
