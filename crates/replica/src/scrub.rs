@@ -8,12 +8,14 @@ mod position;
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{Entry, LogSource};
-use zledger_merkle::{Frontier, NodeSource};
+use zledger_merkle::Frontier;
 use zledger_mirror::MirrorCursor;
 use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
@@ -21,7 +23,7 @@ use zledger_types::encoding::Format;
 
 use self::position::{load_position, remove_position, store_position};
 use crate::context::Context;
-use crate::history::{HashedFile, report_rewritten_block};
+use crate::history::{ExecutedBlock, HashedFile, report_rewritten_block};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -34,6 +36,8 @@ const STEP_BYTES: u64 = 64 << 10;
 const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
 /// One read of the log returns at most this many entries, and about `STEP_BYTES`.
 const MAX_BATCH_ENTRIES: u64 = 1024;
+/// The parcels, checkpoints or resolutions that one read of a file returns.
+const BATCH_ITEM_COUNT: u64 = 16;
 
 /// What one pass verifies, in order.
 #[derive(Serialize, Deserialize)]
@@ -42,11 +46,11 @@ enum Stage {
     Blocks {
         end_height: u64,
         chain: Chain,
-        /// The log entries after `chain` that were read ahead.
+        /// The blocks after `chain` that were read ahead.
         #[serde(skip)]
-        entries: VecDeque<Entry>,
+        blocks: VecDeque<StoredBlock>,
     },
-    /// The item `item_index` of each derived file other than the blocks.
+    /// The items from `item_index` on of each derived file other than the blocks.
     Items {
         item_index: u64,
         end_index: u64,
@@ -56,6 +60,14 @@ enum Stage {
     Snapshot(#[serde(skip)] Option<Vec<SnapshotReader>>),
     Mirror(MirrorCursor),
     Headers,
+}
+
+/// What the log and the derived files hold for one block.
+struct StoredBlock {
+    entry: Entry,
+    record: Bytes,
+    /// The nodes of the header tree that were appended with it, from the leaf upwards.
+    nodes: Vec<Hash>,
 }
 
 /// The headers that were verified in this pass.
@@ -150,7 +162,7 @@ impl Scrub {
                 Stage::Blocks {
                     end_height: get_stored_height(context),
                     chain,
-                    entries: VecDeque::new(),
+                    blocks: VecDeque::new(),
                 }
             }
             Stage::Blocks { .. } => {
@@ -176,22 +188,22 @@ impl Scrub {
         let history = &context.history;
         match &mut self.stage {
             Stage::Log(cursor) => history.log.verify_next(cursor),
-            Stage::Blocks { end_height, chain, entries } => {
-                if entries.is_empty() {
+            Stage::Blocks { end_height, chain, blocks } => {
+                if blocks.is_empty() {
                     // After a restart, the blocks above the snapshot may not be executed again yet.
                     let first = chain.headers.size() + 1;
                     let end = (*end_height).min(get_stored_height(context)) + 1;
                     let end = end.min(first + MAX_BATCH_ENTRIES);
-                    *entries = history.log.read_entries(first, end, STEP_BYTES)?.into();
+                    *blocks = read_stored_blocks(context, first..end)?;
                 }
-                let Some(entry) = entries.front() else { return Ok(None) };
-                let byte_count = verify_next_block(context, chain, entry)?;
-                entries.pop_front();
-                Ok(Some(byte_count))
+                let Some(block) = blocks.pop_front() else { return Ok(None) };
+                // The second attempt reads the files again.
+                verify_next_block(chain, &block).map(Some).inspect_err(|_| blocks.clear())
             }
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
-                let byte_count = verify_items(context, *item_index)?;
-                *item_index += 1;
+                let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
+                let byte_count = verify_items(context, indexes.clone())?;
+                *item_index = indexes.end;
                 Ok(Some(byte_count))
             }
             Stage::Items { .. } => Ok(None),
@@ -227,9 +239,25 @@ fn get_stored_height(context: &Context) -> u64 {
     context.history.get_height().min(context.consensus_status.lock().durable_index)
 }
 
-fn verify_next_block(context: &Context, chain: &mut Chain, entry: &Entry) -> io::Result<u64> {
-    let (index, tree) = (chain.headers.size(), &context.history.files.blocks.tree);
-    let stored = context.history.read_results(entry)?;
+/// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
+fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
+    let HashedFile { records, tree } = &context.history.files.blocks;
+    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
+    if entries.is_empty() {
+        return Ok(VecDeque::new());
+    }
+    let indexes = heights.start - 1..heights.start - 1 + entries.len() as u64;
+    let mut nodes = tree.read_nodes(indexes.clone())?.into_iter();
+    let blocks = entries.into_iter().zip(records.read_range(indexes)?).map(|(entry, record)| {
+        let node_count = entry.index.trailing_zeros() as usize + 1;
+        StoredBlock { entry, record, nodes: nodes.by_ref().take(node_count).collect() }
+    });
+    Ok(blocks.collect())
+}
+
+fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Result<u64> {
+    let index = chain.headers.size();
+    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
     stored.get_tree()?;
     let (block, header) = (&stored.block, &stored.record.header);
     let time_ms = chain.time_ms.max(block.time_ms);
@@ -241,31 +269,34 @@ fn verify_next_block(context: &Context, chain: &mut Chain, entry: &Entry) -> io:
     let (last_hash, mut headers, mut nodes) =
         (header.compute_hash(), chain.headers.clone(), Vec::new());
     headers.push_with(last_hash, |node| nodes.push(node));
-    for (level, node) in (0..).zip(nodes) {
-        if tree.get_node(level, index >> level)? != node {
-            return Err(report_rewritten_block(index + 1, "its header is not in the header tree"));
-        }
+    if nodes != stored_block.nodes {
+        return Err(report_rewritten_block(index + 1, "its header is not in the header tree"));
     }
     *chain = Chain { headers, last_hash, time_ms };
     Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
 }
 
-fn verify_items(context: &Context, index: u64) -> io::Result<u64> {
+fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
     let (files, mut byte_count) = (&context.history.files, 0);
+    let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
     for HashedFile { records, tree } in files.list_parcel_and_checkpoint_files() {
-        if index < records.len() {
-            tree.verify_nodes(index)?;
-            byte_count += match records.read(index) {
-                // A resolved hold parcel was discarded.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => ITEM_COST_BYTES,
-                result => ITEM_COST_BYTES + result?.len() as u64,
-            };
+        let Range { start, end } = limit_indexes(records.len());
+        tree.read_nodes(start..end)?;
+        byte_count += ITEM_COST_BYTES * (end - start);
+        // Resolved hold parcels are discarded, by the thread that runs the scrub.
+        let retained = start.max(records.get_first_index())..end;
+        if !retained.is_empty() {
+            let records = records.read_range(retained)?;
+            byte_count += records.iter().map(|record| record.len() as u64).sum::<u64>();
         }
     }
-    for peer in files.peers.iter().filter(|peer| index < peer.resolutions.len()) {
-        peer.resolutions.read(index)?;
+    for peer in &files.peers {
+        peer.resolutions.verify_items(limit_indexes(peer.resolutions.len()))?;
     }
-    Ok(byte_count + files.activity.verify_items(index)?)
+    for index in indexes.clone() {
+        byte_count += files.activity.verify_items(index)?;
+    }
+    Ok(byte_count.max(ITEM_COST_BYTES * (indexes.end - indexes.start)))
 }
 
 fn verify_next_chunk(

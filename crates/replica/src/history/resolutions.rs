@@ -1,12 +1,17 @@
 //! The map from a hold's sequence number to its release or refund.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_storage::{ArrayFile, Disk};
 use zledger_types::Position;
 
 use super::{pack_position, unpack_position};
+
+/// Clients mostly ask about recent holds, whose items are still in the file's write buffer. A search
+/// without a hint first tries the suffixes of these lengths.
+const RECENT_ITEM_COUNTS: [u64; 3] = [16, 128, 1024];
 
 /// One item per release or refund event of one channel: the sequence number after the holds that
 /// it resolves, then its position. Holds are resolved in order, so the items are sorted.
@@ -41,11 +46,15 @@ impl Resolutions {
     }
 
     /// Returns the resolution of the hold `sequence`, which must be resolved. `hint` is the index
-    /// of the item to try first, and receives the index of the match.
+    /// of the item to try first, or 0 for the newest ones, and receives the index of the match.
     pub fn find(&self, sequence: u64, hint: &mut u64) -> io::Result<Resolution> {
         // The match is the first item whose end is above `sequence`, and lies in `low..=high`.
         let (mut low, mut high) = (0, self.len() - 1);
-        let mut guesses = [*hint, hint.saturating_sub(1), *hint + 1].into_iter();
+        let guesses = match *hint {
+            0 => RECENT_ITEM_COUNTS.map(|count| high.saturating_sub(count)),
+            hint => [hint, hint - 1, hint + 1],
+        };
+        let mut guesses = guesses.into_iter();
         while low < high {
             let guess = guesses.find(|guess| (low..high).contains(guess));
             let index = guess.unwrap_or(low.midpoint(high));
@@ -55,7 +64,12 @@ impl Resolutions {
         Ok(self.read(low)?.1)
     }
 
-    pub fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
+    /// Verifies the checksums of the items at `indexes`.
+    pub fn verify_items(&self, indexes: Range<u64>) -> io::Result<()> {
+        self.0.read_range(indexes).map(drop)
+    }
+
+    fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
         let item = self.0.read(index)?;
         let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
             unreachable!("17 bytes are two words and a byte")
@@ -75,7 +89,7 @@ mod tests {
     fn every_sequence_maps_to_its_range_from_any_hint() {
         let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0).unwrap();
         let mut expected = Vec::new();
-        for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2]) {
+        for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2].repeat(20)) {
             let resolution =
                 Resolution { position: Position { height, index: 2 }, is_refund: count == 1 };
             expected.extend(std::iter::repeat_n(resolution, count));

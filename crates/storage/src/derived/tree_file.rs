@@ -1,6 +1,7 @@
 //! An append-only RFC 6962 Merkle tree.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,6 +12,12 @@ use crate::Disk;
 use crate::error::create_input_error;
 use crate::format::{decode_value, encode_value};
 
+/// Proofs about the newest leaves read the same last few nodes of each level again and again.
+const CACHED_NODES_PER_LEVEL: usize = 4;
+
+/// The nodes of one level that were read last, each with its index, by that index's remainder.
+type LevelCache = [Option<(u64, Hash)>; CACHED_NODES_PER_LEVEL];
+
 /// A Merkle tree that stores all its complete subtrees' roots in post-order, at 72 bytes per leaf.
 ///
 /// Clones share the file. One thread appends, and any thread reads or syncs.
@@ -19,6 +26,8 @@ pub struct TreeFile {
     nodes: ArrayFile<32>,
     /// Locked during an append, so every node that it covers is in `nodes`.
     frontier: Arc<Mutex<Frontier>>,
+    /// By level. A node never changes, so nothing is invalidated.
+    cache: Arc<Mutex<[LevelCache; u64::BITS as usize]>>,
 }
 
 impl TreeFile {
@@ -27,7 +36,7 @@ impl TreeFile {
     pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
         let nodes = ArrayFile::open(disk, name, count_nodes(length))?;
         let frontier = Arc::new(Mutex::new(read_frontier(&nodes, length)?));
-        Ok(Self { nodes, frontier })
+        Ok(Self { nodes, frontier, cache: Arc::new(Mutex::new([LevelCache::default(); _])) })
     }
 
     /// Appends the hash of a leaf. Does I/O only if 32 MiB were appended without a sync.
@@ -56,10 +65,11 @@ impl TreeFile {
         self.frontier.lock().head()
     }
 
-    /// Verifies the checksums of the nodes that were appended with the leaf at `index`.
-    pub fn verify_nodes(&self, index: u64) -> io::Result<()> {
-        (count_nodes(index)..count_nodes(index + 1))
-            .try_for_each(|node| self.nodes.read(node).map(drop))
+    /// Returns the nodes that were appended with the leaves at `indexes`, in post-order. It bypasses
+    /// the cache, so it verifies their stored checksums.
+    pub fn read_nodes(&self, indexes: Range<u64>) -> io::Result<Vec<Hash>> {
+        let nodes = self.nodes.read_range(count_nodes(indexes.start)..count_nodes(indexes.end))?;
+        Ok(nodes.into_iter().map(Hash).collect())
     }
 
     /// Makes all earlier appends durable, without blocking the appender.
@@ -78,7 +88,14 @@ impl NodeSource for TreeFile {
                 "a tree of {leaf_count} leaves has no complete node {index} at level {level}"
             )));
         }
-        read_node(&self.nodes, level, index)
+        let (row, column) = (usize::from(level), index as usize % CACHED_NODES_PER_LEVEL);
+        let cached = self.cache.lock()[row][column];
+        if let Some((_, node)) = cached.filter(|&(cached_index, _)| cached_index == index) {
+            return Ok(node);
+        }
+        let node = read_node(&self.nodes, level, index)?;
+        self.cache.lock()[row][column] = Some((index, node));
+        Ok(node)
     }
 }
 
