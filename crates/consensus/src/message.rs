@@ -95,8 +95,10 @@ pub(crate) enum VoteKind {
 pub enum Urgency {
     /// Only the recipient's own execution.
     Commit,
-    /// A commit or a read, unless a quorum has the message without this recipient.
+    /// A commit, unless a quorum has the message without this recipient.
     Quorum,
+    /// A read, which needs a heartbeat and its reply from a quorum.
+    Read,
     /// Something that no other recipient can provide.
     Always,
 }
@@ -128,7 +130,8 @@ impl Message {
     pub fn get_urgency(&self) -> Urgency {
         match self.body {
             Body::Commit { .. } => Urgency::Commit,
-            Body::Append { .. } | Body::Heartbeat { .. } => Urgency::Quorum,
+            Body::Append { .. } => Urgency::Quorum,
+            Body::Heartbeat { .. } | Body::HeartbeatReply { .. } => Urgency::Read,
             _ => Urgency::Always,
         }
     }

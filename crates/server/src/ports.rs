@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
-use tokio::sync::mpsc::{UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel};
+use tokio::sync::mpsc::{
+    UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
+};
 use zledger_replica::{
     CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, SheddingClass,
     SnapshotJob, WriteBatch,
@@ -42,7 +44,8 @@ pub(crate) struct Receivers {
 
 pub(crate) fn create_queues() -> (Senders, Receivers) {
     let (node, log, executor) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
-    let (gateway, mirror, calls, snapshots) = (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let (gateway, mirror, calls, snapshots) =
+        (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
     let senders = Senders {
         node: node.0,
         log: log.0,

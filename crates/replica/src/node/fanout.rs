@@ -1,15 +1,21 @@
-//! When the leader sends its consensus messages to each follower.
+//! When a replica sends its consensus messages to each peer.
 //!
 //! A commit needs only a majority, so the leader sends at once to just enough followers, and
 //! batches the stream to the *spare* ones. Each of those then wakes and syncs about 100 times a
 //! second instead of 1,000. If a commit is late, the leader sends to all of them, and the fastest
 //! become the new majority. Only the timing of messages changes, which consensus never relies on.
 //! See `journal/spare-followers.md`.
+//!
+//! Each batch of reads needs a heartbeat and its reply. While an entry is being replicated, those
+//! wait briefly for the next append or acknowledgement, and share its write and its packet. See
+//! `journal/leader-cost.md`.
 
 use zledger_consensus::{Status, Urgency};
 
 /// The longest time that a message is held.
 const MAX_DELAY_US: u64 = 10_000;
+/// The longest time that a heartbeat or its reply waits for another message to the same peer.
+const MAX_READ_DELAY_US: u64 = 2_000;
 /// A follower's own clients wait for its execution, so nothing is held for this long after it
 /// forwarded a submission.
 const CLIENT_ACTIVITY_US: u64 = 200_000;
@@ -24,13 +30,21 @@ struct Peer<M> {
     held: Vec<M>,
     /// When `held` must be sent.
     deadline_us: u64,
+    /// Whether a read waits for a message in `held`.
+    delays_read: bool,
     is_spare: bool,
     has_clients_until_us: u64,
 }
 
 impl<M> Peer<M> {
     fn new() -> Self {
-        Self { held: Vec::new(), deadline_us: 0, is_spare: false, has_clients_until_us: 0 }
+        Self {
+            held: Vec::new(),
+            deadline_us: 0,
+            delays_read: false,
+            is_spare: false,
+            has_clients_until_us: 0,
+        }
     }
 }
 
@@ -43,6 +57,10 @@ pub(super) struct Fanout<M> {
     mean_wait_us: f64,
     /// Set from a late commit, or a change of leader, until the next commit.
     is_broadcasting: bool,
+    is_leader: bool,
+    /// Whether the leader waits for a commit, after which it appends again under load, or a follower
+    /// for its disk, after which it acknowledges.
+    is_message_expected: bool,
 }
 
 impl<M: Clone> Fanout<M> {
@@ -53,6 +71,8 @@ impl<M: Clone> Fanout<M> {
             waiting_since_us: None,
             mean_wait_us: 0.0,
             is_broadcasting: true,
+            is_leader: false,
+            is_message_expected: false,
         }
     }
 
@@ -83,6 +103,9 @@ impl<M: Clone> Fanout<M> {
         }
         let is_late = self.get_late_time_us().is_some_and(|time_us| time_us <= now_us);
         self.is_broadcasting |= is_late || !status.is_leader;
+        self.is_leader = status.is_leader;
+        let done_index = if status.is_leader { status.commit_index } else { status.durable_index };
+        self.is_message_expected = done_index < status.last_index;
     }
 
     pub fn push(&mut self, replica: u8, urgency: Urgency, message: M, now_us: u64) {
@@ -90,16 +113,18 @@ impl<M: Clone> Fanout<M> {
             self.peers.resize_with(usize::from(replica) + 1, Peer::new);
         }
         let peer = &mut self.peers[usize::from(replica)];
-        let can_wait = now_us >= peer.has_clients_until_us
-            && match urgency {
-                Urgency::Commit => true,
-                Urgency::Quorum => peer.is_spare,
-                Urgency::Always => false,
-            };
-        if !can_wait {
-            peer.deadline_us = now_us;
-        } else if peer.held.is_empty() {
-            peer.deadline_us = now_us + MAX_DELAY_US;
+        let delay_us = match urgency {
+            _ if now_us < peer.has_clients_until_us => 0,
+            Urgency::Commit if self.is_leader => MAX_DELAY_US,
+            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_spare => MAX_DELAY_US,
+            Urgency::Read => {
+                peer.delays_read = true;
+                MAX_READ_DELAY_US
+            }
+            Urgency::Commit | Urgency::Quorum | Urgency::Always => 0,
+        };
+        if peer.held.is_empty() || now_us + delay_us < peer.deadline_us {
+            peer.deadline_us = now_us + delay_us;
         }
         peer.held.push(message);
     }
@@ -107,7 +132,11 @@ impl<M: Clone> Fanout<M> {
     /// Calls `send` with each message that is due, in the order in which they were pushed.
     pub fn release(&mut self, now_us: u64, mut send: impl FnMut(u8, M)) {
         for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
-            if self.is_broadcasting || peer.deadline_us <= now_us {
+            if (self.is_leader && self.is_broadcasting)
+                || (peer.delays_read && !self.is_message_expected)
+                || peer.deadline_us <= now_us
+            {
+                peer.delays_read = false;
                 peer.held.drain(..).for_each(|message| send(replica, message));
             }
         }
@@ -117,7 +146,8 @@ impl<M: Clone> Fanout<M> {
     pub fn get_wake_time_us(&self) -> Option<u64> {
         let holding = self.peers.iter().filter(|peer| !peer.held.is_empty());
         let deadline_us = holding.map(|peer| peer.deadline_us).min()?;
-        Some(self.get_late_time_us().map_or(deadline_us, |time_us| time_us.min(deadline_us)))
+        let late_time_us = self.get_late_time_us().filter(|_| self.is_leader);
+        Some(late_time_us.map_or(deadline_us, |time_us| time_us.min(deadline_us)))
     }
 
     fn get_late_time_us(&self) -> Option<u64> {
@@ -171,6 +201,47 @@ mod tests {
         fanout.observe(2000, &create_status(2, 3), || vec![1]);
         (1..=2).for_each(|replica| fanout.push(replica, Urgency::Quorum, "second", 2000));
         assert_eq!(take_sent(&mut fanout, 2000), [(2, "second")]);
+    }
+
+    #[test]
+    fn heartbeat_waits_only_for_a_pending_commit() {
+        let mut fanout = create_fanout();
+        fanout.push(1, Urgency::Read, "idle", 0);
+        assert_eq!(take_sent(&mut fanout, 0), [(1, "idle")]);
+        fanout.observe(0, &create_status(1, 2), Vec::new);
+        fanout.push(1, Urgency::Read, "first", 0);
+        assert_eq!(take_sent(&mut fanout, 0), []);
+        fanout.observe(500, &create_status(2, 3), Vec::new);
+        fanout.push(1, Urgency::Quorum, "append", 500);
+        assert_eq!(take_sent(&mut fanout, 500), [(1, "first"), (1, "append")]);
+        (1..=2).for_each(|replica| fanout.push(replica, Urgency::Read, "second", 600));
+        assert_eq!(take_sent(&mut fanout, 600), []);
+        fanout.observe(900, &create_status(3, 3), Vec::new);
+        assert_eq!(take_sent(&mut fanout, 900), [(1, "second")]);
+    }
+
+    #[test]
+    fn heartbeat_reply_waits_for_the_disk_until_its_deadline() {
+        let mut fanout = create_fanout();
+        let create_follower_status = |durable_index, last_index| Status {
+            is_leader: false,
+            durable_index,
+            ..create_status(1, last_index)
+        };
+        fanout.observe(0, &create_follower_status(1, 1), Vec::new);
+        fanout.push(2, Urgency::Read, "idle", 0);
+        assert_eq!(take_sent(&mut fanout, 0), [(2, "idle")]);
+        fanout.observe(0, &create_follower_status(1, 3), Vec::new);
+        fanout.push(2, Urgency::Read, "first", 0);
+        assert_eq!(take_sent(&mut fanout, 0), []);
+        fanout.observe(500, &create_follower_status(2, 3), Vec::new);
+        fanout.push(2, Urgency::Always, "accepted", 500);
+        assert_eq!(take_sent(&mut fanout, 500), [(2, "first"), (2, "accepted")]);
+        fanout.push(2, Urgency::Read, "second", 600);
+        let deadline_us = 600 + MAX_READ_DELAY_US;
+        assert_eq!(fanout.get_wake_time_us(), Some(deadline_us));
+        assert_eq!(take_sent(&mut fanout, deadline_us - 1), []);
+        assert_eq!(take_sent(&mut fanout, deadline_us), [(2, "second")]);
     }
 
     #[test]
