@@ -8,13 +8,14 @@ mod traffic;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use tokio::time::sleep;
 use zledger_client::api::{OpenAccountRequest, SupplyRequest, Uuid};
-use zledger_client::{Client, ClientConfig};
+use zledger_client::{Client, ClientConfig, Method};
+use zledger_config::ClusterFile;
 use zledger_testbed::{Cluster, ClusterOptions, Topology};
 
 use self::abuse::{Abuse, Abuser};
@@ -102,7 +103,9 @@ async fn measure_abuse(arguments: &Arguments, abuse: Abuse) -> Result<RunResult>
     let duration = Duration::from_secs(arguments.seconds);
     let client = Client::new(&normal_bank)?;
     measure_traffic(&client, &normal_bank, sleep(WARM_UP_DURATION)).await;
+    let start_usage = read_cpu_usage(file).await?;
     let baseline = measure_traffic(&client, &normal_bank, sleep(duration)).await;
+    let middle_usage = read_cpu_usage(file).await?;
     let abuse_runtime = abuser.start()?;
     let wait_for_end = async {
         sleep(duration).await;
@@ -111,7 +114,13 @@ async fn measure_abuse(arguments: &Arguments, abuse: Abuse) -> Result<RunResult>
         }
     };
     let abused = measure_traffic(&client, &normal_bank, wait_for_end).await;
+    let usages = [start_usage, middle_usage, read_cpu_usage(file).await?];
     abuse_runtime.shutdown_background();
+    let [normal_cores, abused_cores] = [0, 1].map(|index| {
+        let [(start_time, start_seconds), (end_time, end_seconds)] =
+            [usages[index], usages[index + 1]];
+        (end_seconds - start_seconds) / (end_time - start_time).as_secs_f64()
+    });
 
     let status = cluster.get_controller().get_status().await?;
     let mut errors = [baseline.errors, abused.errors].concat();
@@ -120,15 +129,35 @@ async fn measure_abuse(arguments: &Arguments, abuse: Abuse) -> Result<RunResult>
     let texts: Vec<_> = p99s.clone().map(|(old, new)| format!("{old:.1} -> {new:.1}")).collect();
     let free_bytes = treasury.get_status("sg").await?.storage.available_bytes;
     println!(
-        "{abuse:?}: p99 in ms {}; peak RSS {} MiB; free disk {} MiB; {} errors {:?}\n  abuser: {:?}",
+        "{abuse:?}: p99 in ms {}; cores {normal_cores:.2} -> {abused_cores:.2}; peak RSS {} MiB; \
+         free disk {} MiB; {} errors {:?}\n  abuser: {:?}\n  slowest transfers by second: {:?}",
         texts.join(", "),
         status.get_peak_rss_bytes() >> 20,
         free_bytes >> 20,
         errors.len(),
         &errors[..errors.len().min(1)],
-        abuser.get_result_counts()
+        abuser.get_result_counts(),
+        abused.slow_transfer_counts
     );
     Ok((p99s.map(|(old, new)| new / old).collect(), errors.len()))
+}
+
+/// Returns the time, and the CPU seconds of the replicas of `sg` that answer.
+async fn read_cpu_usage(file: &ClusterFile) -> Result<(Instant, f64)> {
+    let client = Client::new(&ClientConfig::from_cluster_file(file, "operator")?)?;
+    let mut cpu_seconds = 0.0;
+    for index in 0..file.regions["sg"].replicas.len() {
+        let replica = client.pin_replica("sg", index)?;
+        let reply = replica.send_raw_request("sg", Method::GET, "/metrics", "").await;
+        for line in str::from_utf8(&reply.unwrap_or_default())?.lines() {
+            if let Some((_, value)) =
+                line.strip_prefix("zledger_process_cpu_").and_then(|it| it.rsplit_once(' '))
+            {
+                cpu_seconds += value.parse::<f64>()?;
+            }
+        }
+    }
+    Ok((Instant::now(), cpu_seconds))
 }
 
 /// Opens the accounts 1, which is funded, and 2 of `bank` in both regions.

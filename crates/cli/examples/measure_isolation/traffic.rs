@@ -1,5 +1,6 @@
 //! The normal bank's traffic: open loop, with latencies from the scheduled arrival.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -70,9 +71,12 @@ impl Operation {
     }
 }
 
+#[derive(Default)]
 pub struct Measurement {
     /// In the order of [`Operation::ALL`].
     pub p99s_ms: Vec<f64>,
+    /// The transfers at or above the p99, by the second in which they started.
+    pub slow_transfer_counts: BTreeMap<u64, usize>,
     pub errors: Vec<String>,
 }
 
@@ -82,7 +86,7 @@ pub async fn measure_traffic(
     config: &ClientConfig,
     end: impl Future<Output = ()>,
 ) -> Measurement {
-    let end = end.shared();
+    let (end, origin) = (end.shared(), Instant::now());
     let run_operation = async |operation: Operation| {
         let (mut tasks, mut ticks) = (JoinSet::new(), interval(operation.get_interval()));
         loop {
@@ -94,15 +98,23 @@ pub async fn measure_traffic(
                 timeout(TIMEOUT, operation.perform(client.with_retries(false), config.clone()));
             tasks.spawn(async move {
                 let result = result.await.unwrap_or_else(|error| Err(error.into()));
-                (Instant::now() - start_time, result.map_err(|it| format!("{operation:?}: {it}")))
+                let result = result.map_err(|it| format!("{operation:?}: {it}"));
+                (start_time.elapsed(), (start_time - origin).as_secs(), result)
             });
         }
     };
-    let mut measurement = Measurement { p99s_ms: Vec::new(), errors: Vec::new() };
-    for mut results in join_all(Operation::ALL.map(run_operation)).await {
+    let mut measurement = Measurement::default();
+    let all_results = join_all(Operation::ALL.map(run_operation)).await;
+    for (operation, mut results) in Operation::ALL.into_iter().zip(all_results) {
         results.sort();
-        measurement.p99s_ms.push(results[results.len() * 99 / 100].0.as_secs_f64() * 1000.0);
-        measurement.errors.extend(results.into_iter().filter_map(|(_, result)| result.err()));
+        let slowest = &results[results.len() * 99 / 100..];
+        measurement.p99s_ms.push(slowest[0].0.as_secs_f64() * 1000.0);
+        if matches!(operation, Operation::Transfer) {
+            for &(_, second, _) in slowest {
+                *measurement.slow_transfer_counts.entry(second).or_default() += 1;
+            }
+        }
+        measurement.errors.extend(results.into_iter().filter_map(|(_, _, result)| result.err()));
     }
     measurement
 }
