@@ -22,7 +22,7 @@ use crate::{
     credentials::CredentialCheck,
     error::{Error, Result},
     fair_queue::run_as_caller,
-    pools::{Pools, get_max_body_bytes},
+    pools::{Pools, get_max_body_bytes, takes_list},
     service::Service,
 };
 
@@ -49,7 +49,20 @@ pub(crate) async fn guard_request<B: Backend>(
             request.extensions_mut().insert(identity.principal);
             let handler =
                 run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
-            let handler = async { attach_permit(handler.await, permit).await };
+            // The wait follows the body, which would otherwise fill its connection's window.
+            let meter = match identity.principal {
+                Principal::Bank(bank) if takes_list(route) => {
+                    Some(service.cpu_budgets.start_request(bank).await)
+                }
+                _ => None,
+            };
+            let handler = async {
+                let response = match meter {
+                    Some(meter) => meter.run_handler(Box::pin(handler)).await,
+                    None => handler.await,
+                };
+                attach_permit(response, permit).await
+            };
             if is_large { run_spawned(handler).await } else { run_inline(handler).await }
         }
         Err(error) => {

@@ -17,6 +17,7 @@ mod activity;
 mod admission;
 mod backend;
 mod cancellation;
+mod cpu_budget;
 mod credentials;
 mod decode;
 mod error;

@@ -11,8 +11,8 @@ use std::{
 
 use axum::http::StatusCode;
 use prometheus::{
-    CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts, Registry,
-    TextEncoder, core::Collector, exponential_buckets,
+    CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts,
+    Registry, TextEncoder, core::Collector, exponential_buckets,
 };
 use zledger_api::{LimitStatus, LimitUsage, Link, LinkMode, ReplicaRole, Status, TimeSource};
 
@@ -97,6 +97,7 @@ pub struct Metrics {
     requests: IntCounterVec,
     request_durations: HistogramVec,
     transfer_durations: Histogram,
+    pub(crate) delayed_requests: IntCounter,
 }
 
 impl Metrics {
@@ -110,6 +111,10 @@ impl Metrics {
         let labels = HashMap::from(labels);
         let describe = |name, help| Opts::new(name, help).const_labels(labels.clone());
         let requests = describe("http_requests_total", "Answered requests");
+        let delayed_requests = describe(
+            "http_delayed_requests_total",
+            "Requests that waited for their bank's CPU budget",
+        );
         let request_durations = HistogramOpts {
             common_opts: describe("http_request_duration_seconds", "Time to answer a request"),
             buckets: exponential_buckets(0.000_25, 2.0, 16)?,
@@ -125,6 +130,7 @@ impl Metrics {
             requests: IntCounterVec::new(requests, &["route", "status"])?,
             request_durations: HistogramVec::new(request_durations, &["route"])?,
             transfer_durations: Histogram::with_opts(transfer_durations)?,
+            delayed_requests: IntCounter::with_opts(delayed_requests)?,
             labels,
         })
     }
@@ -152,6 +158,7 @@ impl Metrics {
         registry.register(Box::new(self.requests.clone()))?;
         registry.register(Box::new(self.request_durations.clone()))?;
         registry.register(Box::new(self.transfer_durations.clone()))?;
+        registry.register(Box::new(self.delayed_requests.clone()))?;
         let families = [
             self.collect_scalars(REPLICA_METRICS, status)?,
             self.collect_scalars(USAGE_METRICS, usage)?,

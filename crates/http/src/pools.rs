@@ -102,7 +102,7 @@ pub(crate) fn get_max_body_bytes(route: &str) -> usize {
     if takes_list(route) { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
 }
 
-fn takes_list(route: &str) -> bool {
+pub(crate) fn takes_list(route: &str) -> bool {
     matches!(get_last_segment(route), "batch" | "bulk" | "lookup" | "iso20022")
 }
 

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use zledger_api::{self as api, ProblemCode};
 use zledger_types::{
-    ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode, RegionId,
-    ReplicaStatus, Request,
+    Acknowledgement, ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode,
+    RegionId, ReplicaStatus, Request,
 };
 
 use crate::{
     Backend,
     activity::{PageQueue, ReadAhead},
+    cpu_budget::{CpuBudgets, Meter},
     decode::decode_json,
     error::{Error, Result},
     fair_queue::FairQueue,
@@ -38,6 +39,7 @@ pub(crate) struct Service<B> {
     pub api_urls: Vec<String>,
     pub renderer: Renderer,
     pub pools: Pools,
+    pub cpu_budgets: CpuBudgets,
     pub metrics: Metrics,
     pub proof_throttle: Throttle,
     pub export_throttle: Throttle,
@@ -53,6 +55,7 @@ pub(crate) struct Service<B> {
 impl<B: Backend> Service<B> {
     pub fn new(backend: Arc<B>, genesis: Arc<Genesis>, api_urls: Vec<String>) -> Self {
         let ReplicaStatus { region, replica, .. } = backend.get_status();
+        let metrics = Metrics::new(genesis.get_region_name(region), replica);
         Self {
             backend,
             region,
@@ -60,7 +63,8 @@ impl<B: Backend> Service<B> {
             api_urls,
             renderer: Renderer { genesis: genesis.clone(), region },
             pools: Pools::new(),
-            metrics: Metrics::new(genesis.get_region_name(region), replica),
+            cpu_budgets: CpuBudgets::new(metrics.delayed_requests.clone()),
+            metrics,
             proof_throttle: Throttle::new(),
             export_throttle: Throttle::new(),
             banks: Arc::new(KnownBanks::new(genesis.clone())),
@@ -168,11 +172,25 @@ impl<B: Backend> Service<B> {
             api::ReceiptMode::Individual => ReceiptMode::Individual,
             api::ReceiptMode::Shared => ReceiptMode::Shared,
         };
-        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
+        let acknowledgement = self.submit_list(credential, requests, mode).await?;
         self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
         })
         .await
+    }
+
+    /// Submits the writes of a batch or message. A bank's CPU budget is not charged if all are new.
+    pub async fn submit_list(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+    ) -> Result<Acknowledgement> {
+        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
+        if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
+            meter.exempt_writes(acknowledgement.results.len());
+        }
+        Ok(acknowledgement)
     }
 
     /// Submits one valid write, and replies with its outcome under `id`.
@@ -226,9 +244,13 @@ impl<B: Backend> Service<B> {
             return job();
         }
         let slot = self.blocking_threads.acquire_slot().await;
+        let meter = Meter::get_current();
         let task = tokio::task::spawn_blocking(move || {
             let _slot = slot;
-            job()
+            match meter {
+                Some(meter) => meter.measure_work(job),
+                None => job(),
+            }
         });
         task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?
     }

@@ -39,6 +39,8 @@ pub struct Acknowledgement {
     pub results: Vec<RequestResult>,
     /// The receipts that `results` refer to.
     pub receipts: Vec<Receipt>,
+    /// Whether the lookup found the key of any request in the history.
+    pub has_resends: bool,
 }
 
 /// The answer to one request.

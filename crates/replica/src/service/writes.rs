@@ -31,7 +31,7 @@ impl<P: Ports> Service<P> {
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
-            let positions = self
+            let (positions, has_resends) = self
                 .record_requests(
                     credential,
                     bank,
@@ -44,7 +44,7 @@ impl<P: Ports> Service<P> {
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
             self.start_leadership_transfer(&requests);
             self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                acknowledge_requests(&requests, &positions, mode, &signer, reader)
+                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
             })
             .await
         }
@@ -64,7 +64,8 @@ impl<P: Ports> Service<P> {
         })
     }
 
-    /// Returns, for each request, the executed position of the first request with its key.
+    /// Returns, for each request, the executed position of the first request with its key, and
+    /// whether the lookup found any key.
     async fn record_requests(
         &self,
         credential: CredentialId,
@@ -72,7 +73,7 @@ impl<P: Ports> Service<P> {
         requests: &[Request],
         loaded_blocks: &mut Vec<LoadedBlock>,
         may_be_recorded: &mut bool,
-    ) -> Result<Vec<Position>, ServiceError> {
+    ) -> Result<(Vec<Position>, bool), ServiceError> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
@@ -113,10 +114,8 @@ impl<P: Ports> Service<P> {
             match result {
                 Ok(assigned) => {
                     let mut assigned = assigned.into_iter();
-                    return Ok(known
-                        .into_iter()
-                        .filter_map(|known| known.or_else(|| assigned.next()))
-                        .collect());
+                    let positions = known.iter().filter_map(|it| it.or_else(|| assigned.next()));
+                    return Ok((positions.collect(), known.iter().any(Option::is_some)));
                 }
                 Err(SubmitError::Overloaded) => {
                     return Err(ServiceError::Overloaded(
@@ -210,7 +209,7 @@ impl<P: Ports> Service<P> {
 /// Visits `positions` in the order of the chain, so that each old block is loaded once.
 fn acknowledge_requests(
     requests: &[Request],
-    positions: &[Position],
+    (positions, has_resends): (&[Position], bool),
     mode: ReceiptMode,
     signer: &Signer,
     reader: &mut HistoryReader<'_>,
@@ -242,7 +241,7 @@ fn acknowledge_requests(
         }
         receipts.extend(reader.read_block(group[0].0)?.create_receipts(&ranges, signer)?);
     }
-    Ok(Acknowledgement { results, receipts })
+    Ok(Acknowledgement { results, receipts, has_resends })
 }
 
 /// Returns whether the request at `index` of `block` has the key of `request`, but other content.

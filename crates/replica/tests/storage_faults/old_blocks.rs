@@ -38,7 +38,7 @@ fn create_region(block_count: usize) -> Region {
 fn resend_transfers(region: &mut Region, numbers: &[usize], mode: ReceiptMode) -> usize {
     let (service, requests) = (region.get_service(0), build_transfers(numbers.iter().copied()));
     let write = service.submit(CredentialId::default(), requests.clone(), mode);
-    let Acknowledgement { results, receipts } = region.run_to_completion(write).unwrap();
+    let Acknowledgement { results, receipts, .. } = region.run_to_completion(write).unwrap();
     receipts.iter().for_each(|receipt| receipt.verify_events().unwrap());
     assert_eq!(results.len(), requests.len());
     for (expected, result) in requests.iter().zip(results) {

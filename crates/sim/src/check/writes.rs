@@ -54,7 +54,7 @@ impl Checker {
         &self,
         at: Invocation,
         requests: &[Request],
-        Acknowledgement { results, receipts }: &Acknowledgement,
+        Acknowledgement { results, receipts, .. }: &Acknowledgement,
     ) -> Verdict {
         require!(results.len() == requests.len(), Acknowledgement, "{results:?} for {requests:?}");
         receipts.iter().try_for_each(|receipt| self.check_receipt(at.region, receipt))?;

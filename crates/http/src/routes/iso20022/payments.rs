@@ -119,8 +119,8 @@ async fn record_transfers<B: Backend>(
         return Ok(Default::default());
     }
     let requests = transfers.iter().cloned().map(Request::Transfer).collect();
-    let Acknowledgement { results, mut receipts } =
-        service.backend.submit(credential, requests, ReceiptMode::Shared).await?;
+    let Acknowledgement { results, mut receipts, .. } =
+        service.submit_list(credential, requests, ReceiptMode::Shared).await?;
     let conflicts =
         transfers.iter().zip(&results).filter(|(_, it)| **it == RequestResult::Conflict);
     let conflict_ids = conflicts.map(|(transfer, _)| transfer.id).collect();

@@ -60,7 +60,10 @@ impl MemoryBackend {
         {
             return Err(error);
         }
-        let mut acknowledgement = Acknowledgement { results: Vec::new(), receipts: Vec::new() };
+        let mut keys = requests.iter().filter_map(Request::get_key);
+        let has_resends = keys.any(|key| state.log_indexes.contains_key(&key));
+        let mut acknowledgement =
+            Acknowledgement { results: Vec::new(), receipts: Vec::new(), has_resends };
         for request in requests {
             let index =
                 if state.answers_with_first_event { 0 } else { state.append_once(&request) };
