@@ -274,7 +274,7 @@ class Workload:
             payment = self._draw_content(self._random.choice(accounts))
             payments.append(payment | {"reference": iso20022.format_reference(payment["id"])})
             items.append(payments[-1])
-            earlier = self._random.choice(payments[-20:])
+            earlier = self._random.choice(payments[-self._random.choice((1, 20, 20)) :])
             if self._client.has_previous_release and any(i["id"] == earlier["id"] for i in items):
                 continue
             if earlier["debit_account"] in accounts and self._draw_chance(0.4):
