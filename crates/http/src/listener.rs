@@ -1,7 +1,5 @@
 //! Accepts connections, terminates TLS and identifies the client.
 
-mod coalescing;
-
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
@@ -16,7 +14,6 @@ use rustls::pki_types::CertificateDer;
 use tokio::{net::TcpListener, sync::watch, task::JoinSet, time::sleep};
 use zledger_types::{ClientIdentity, Genesis, Principal};
 
-use self::coalescing::GroupExecutor;
 use crate::{
     Backend,
     admission::FairPool,
@@ -24,7 +21,7 @@ use crate::{
     handshakes::{HandshakeListener, PendingConnection},
     pools, routes,
     service::Service,
-    write_timeout::{TimedBody, run_with_write_timeout},
+    write_timeout::{StreamExecutor, TimedBody, run_with_write_timeout},
 };
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -65,6 +62,7 @@ pub async fn serve_until(
     let acceptor = Arc::new(Acceptor {
         tls: Arc::new(tls),
         identify,
+        http: configure_http(),
         router: create_router(backend.clone(), genesis, api_urls),
         backend,
         is_stopping: watch::Sender::new(false),
@@ -119,6 +117,7 @@ struct Acceptor<B> {
     is_stopping: watch::Sender<bool>,
     tls: Arc<rustls::ServerConfig>,
     identify: Identify,
+    http: Builder<StreamExecutor>,
     router: Router,
     connections: Arc<FairPool<Option<Principal>>>,
 }
@@ -146,12 +145,10 @@ impl<B: Backend> Acceptor<B> {
             }
             router.call(request).map_ok(|response| response.map(TimedBody::new))
         });
-        let executor = GroupExecutor::default();
-        let http = configure_http(executor.clone());
-        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut is_stopping = self.is_stopping.subscribe();
         tokio::select! {
-            result = executor.0.run_connection(&mut connection) => return result,
+            result = &mut connection => return result,
             Some(()) = OptionFuture::from(check.map(CredentialCheck::wait_until_invalid)) => {
                 return Err("the credential expired or was revoked".into());
             }
@@ -162,8 +159,8 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
-fn configure_http(executor: GroupExecutor) -> Builder<GroupExecutor> {
-    let mut builder = Builder::new(executor);
+fn configure_http() -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(StreamExecutor);
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
         .http2()
