@@ -64,6 +64,13 @@ impl PaymentIds {
         }
     }
 
+    /// Returns the transfer id that `TxId` would determine, if the UETR determines another.
+    pub(crate) fn derive_id_without_uetr(&self, payment_type: PaymentType) -> Option<TransferId> {
+        let id =
+            self.transaction_id.as_deref().filter(|id| self.uetr.is_some() && !is_placeholder(id));
+        id.map(|id| hash_transaction_id(payment_type, id))
+    }
+
     /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId`.
     pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
         let id =

@@ -29,6 +29,8 @@ pub struct Instruction {
     pub(crate) terms: Result<Terms, StatusReason>,
     /// The outcome of a message that is flagged as a duplicate, unless its id is recorded.
     pub(crate) duplicate_rejection: Option<StatusReason>,
+    /// In a message that is flagged as a duplicate: the id of an original that had only `TxId`.
+    pub(crate) id_without_uetr: Option<TransferId>,
     pub(crate) details: PaymentDetails,
     /// The digest in a summary, which covers less than the one in `details`.
     pub(crate) summary_digest: [u8; 8],
@@ -74,6 +76,25 @@ impl Instruction {
     /// Returns the id under which release 0.1 recorded this payment, if that is not [`Self::id`].
     pub fn get_placeholder_id(&self) -> Option<TransferId> {
         self.placeholder_key.map(|(id, _)| id)
+    }
+
+    /// Returns the id of a flagged duplicate's original, if that was sent without the UETR.
+    pub fn get_id_without_uetr(&self) -> Option<TransferId> {
+        self.id_without_uetr
+    }
+
+    /// Rejects this duplicate if `original`, the record under [`Self::get_id_without_uetr`], has
+    /// moved the same amount.
+    pub fn reject_duplicate_of(&mut self, original: &TransferRecord) {
+        let TransferRecord { transfer, status, .. } = original;
+        if matches!(status, Status::Settled | Status::Held)
+            && (transfer.amount, transfer.currency) == (self.amount, self.currency)
+        {
+            self.duplicate_rejection = Some(ReasonCode::Duplication.with_detail(
+                "the message is flagged as a duplicate, and a payment with this TxId and no UETR \
+                 is recorded; this copy is not paid. Query the original with its TxId",
+            ));
+        }
     }
 
     /// Returns whether the payment's route depends on the time.

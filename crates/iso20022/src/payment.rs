@@ -187,6 +187,8 @@ impl PaymentReader<'_> {
             creditor,
             terms: terms.and_then(|terms| terms.add_transaction(transaction)),
             duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
+            id_without_uetr: (self.envelope.duplicate_flag)
+                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
             details: PaymentDetails {
                 payment_type,
                 end_to_end_id,

@@ -39,6 +39,22 @@ async fn each_payment_that_is_reported_as_settled_is_paid_once() {
 }
 
 #[tokio::test]
+async fn flagged_resend_that_gains_a_uetr_is_not_paid_again() {
+    let (cluster, payment) = (start_cluster(1).await, Payment::new(BICS[0], BICS[1], 10));
+    let original = replace_uetr(&payment, 1, "<TxId>T-1</TxId>");
+    assert_eq!(send_text(&cluster, &original).await, ["ACSC"]);
+    for (transaction_id, expected) in [("T-1", "RJCT AM05"), ("T-2", "ACSC")] {
+        let ids = format!("<TxId>{transaction_id}</TxId><UETR>{}</UETR>", Uuid::new_v4());
+        let message = replace_uetr(&payment, 1, &ids);
+        let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{message}</E>");
+        for message in [flagged, message] {
+            assert_eq!(send_text(&cluster, &message).await, [expected]);
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1020, 0));
+}
+
+#[tokio::test]
 async fn dates_times_and_the_settlement_account_are_honoured() {
     let cluster = start_cluster(1).await;
     cluster.controller.cut(Some(REGIONS), false).await.unwrap();

@@ -30,6 +30,14 @@ pub(super) async fn settle_payments<B: Backend>(
     for record in read_sent_transfers(service, bank, ids).await?.values() {
         adopt_placeholder_record(&mut payments, &record.transfer);
     }
+    let ids = list_instructions(&payments).filter_map(Instruction::get_id_without_uetr).collect();
+    let originals = read_sent_transfers(service, bank, ids).await?;
+    for instruction in payments.iter_mut().filter_map(|it| it.instruction.as_mut().ok()) {
+        if let Some(original) = instruction.get_id_without_uetr().and_then(|id| originals.get(&id))
+        {
+            instruction.reject_duplicate_of(original);
+        }
+    }
     let (payments, routes) = route_payments(service, bank, payments).await?;
     let accounts = routes.iter().map(Route::debit_account).collect();
     let accounts = service.backend.read_accounts(accounts).await?;
