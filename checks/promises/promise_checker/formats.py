@@ -326,27 +326,37 @@ class _Reader:
     def read_transfer(self) -> Request:
         return Request(
             "transfer",
-            id=self.read_id(),
+            id=(transfer_id := self.read_id()),
             account=self.read_account(),
             credit_account=self.read_account(),
             amount=self.read_integer(),
             currency=self.read_currency(),
-            reference=self.read_reference(),
+            reference=self.read_reference(transfer_id),
             deadline_ms=self.read_optional(self.read_integer),
         )
 
-    def read_reference(self) -> str | None:
-        """Return the text of a reference, which for a payment is its `EndToEndId`."""
+    def read_reference(self, transfer_id: str) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`.
+
+        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
+        """
         kind = self.read_variant(("none", "text", "payment", "literal"))
-        if kind in ("none", "text"):
-            return remove_summary(self.read_string()) if kind == "text" else None
+        if kind == "none":
+            return None
+        if kind == "text":
+            text = self.read_string()
+            if remove_summary(text) != text and not text.endswith(f"uetr={transfer_id}]"):
+                raise EvidenceError(f"the summary {text!r} lacks the UETR {transfer_id}")
+            return remove_summary(text)
         self.record_version(2)
         if kind == "literal":
             return self.read_string()
-        self.read_variant(("pacs.008", "pacs.009"))
+        message_type = self.read_variant(("pacs.008", "pacs.009"))
         end_to_end_id = self.read_string()
-        _other_ids = [self.read_optional(self.read_string) for _ in range(2)]
-        _uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
+        other_ids = [self.read_optional(self.read_string) for _ in range(2)]
+        uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
+        if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
+            raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
         _rejection_code = self.read_optional(self.read_string)
         return end_to_end_id
 

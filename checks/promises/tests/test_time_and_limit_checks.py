@@ -1,6 +1,8 @@
 """Plants violations of the checks of time, limits, cut batches, id scopes and protocol versions."""
 
-from test_checks import RecordTest, replace_bytes
+from uuid import UUID
+
+from test_checks import RecordTest, flip_bit, replace_bytes
 
 from promise_checker import iso20022
 from promise_checker.batches import ITEM_COUNT
@@ -109,6 +111,17 @@ class IdentityTest(RecordTest):
         answer = self.find_exchange(lambda e: e.path.startswith(f"{exchange.path}?source_region="))
         exchange.status, exchange.reply = 200, answer.reply
         self.assert_violation("id_scopes", "ambiguous")
+
+    def test_payment_is_recorded_with_another_uetr(self) -> None:
+        exchange, receipt = next(
+            (exchange, receipt)
+            for exchange, receipt in self.history.receipts
+            if receipt.version > 1 and "receipt" in exchange.reply
+        )
+        uetr = b"\0\0\1" + UUID(receipt.events[0].event.request.id).bytes
+        altered = uetr[:3] + flip_bit(uetr[3:])
+        exchange.reply["receipt"] = replace_bytes(exchange.reply["receipt"], uetr, altered)
+        self.assert_violation("health", "malformed replies")
 
     def test_repeat_in_a_message_gets_the_first_status(self) -> None:
         for exchange in self.record.exchanges:
