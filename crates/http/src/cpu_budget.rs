@@ -33,6 +33,10 @@ const ALLOWANCE_PER_WRITE: Duration = Duration::from_micros(200);
 const CORE_SHARE_DIVISOR: usize = 4;
 /// One long lookup must not block the bank's other requests.
 const MIN_THREAD_COUNT: usize = 2;
+/// A lookup of old ids holds about 14 MiB of blocks on each thread.
+const MAX_THREAD_COUNT: usize = 4;
+/// The estimated CPU time of receiving and decrypting a body, which its connection's task spends.
+const RECEIVE_TIME_PER_BYTE: Duration = Duration::from_nanos(1);
 
 tokio::task_local! {
     static METER: Meter;
@@ -75,12 +79,13 @@ struct Usage {
 impl CpuBudgets {
     pub fn new(delayed_requests: IntCounter) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let thread_count = (core_count / CORE_SHARE_DIVISOR).max(MIN_THREAD_COUNT);
+        let thread_count =
+            (core_count / CORE_SHARE_DIVISOR).clamp(MIN_THREAD_COUNT, MAX_THREAD_COUNT);
         Self { thread_count, delayed_requests, budgets: Mutex::default() }
     }
 
     /// Waits until `bank`'s debt is within [`BURST`]. Dropping the future leaves the queue.
-    pub async fn start_request(&self, bank: BankId) -> Meter {
+    pub async fn start_request(&self, bank: BankId, body_bytes: usize) -> Meter {
         let create_budget = || {
             let (payoff_time, threads) = (Instant::now().into(), Semaphore::new(self.thread_count));
             Arc::new(Budget { payoff_time, queue: Arc::default(), threads })
@@ -96,7 +101,9 @@ impl CpuBudgets {
             }
             queue_head = must_wait.then_some(guard);
         }
-        Meter(Arc::new(Charge { budget, usage: Mutex::default(), _queue_head: queue_head }))
+        let cpu_time = RECEIVE_TIME_PER_BYTE * body_bytes as u32;
+        let usage = Mutex::new(Usage { cpu_time, ..Usage::default() });
+        Meter(Arc::new(Charge { budget, usage, _queue_head: queue_head }))
     }
 }
 
@@ -195,7 +202,7 @@ mod tests {
     }
 
     async fn add_debt(budgets: &CpuBudgets, cpu_time: Duration) {
-        let meter = budgets.start_request(BANK).await;
+        let meter = budgets.start_request(BANK, 0).await;
         *meter.0.usage.lock() = Usage { cpu_time, is_answered: true, ..Usage::default() };
     }
 
@@ -212,7 +219,7 @@ mod tests {
             (None, 0, penalized_time),
         ] {
             let budgets = create_budgets();
-            let handler = budgets.start_request(BANK).await.run_handler(async {
+            let handler = budgets.start_request(BANK, 0).await.run_handler(async {
                 use_cpu_time(cpu_time);
                 Meter::get_current().unwrap().exempt_writes(write_count);
                 let Some(status) = status else { return std::future::pending().await };
@@ -225,13 +232,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn body_is_charged_even_if_its_handler_does_no_work() {
+        let budgets = create_budgets();
+        drop(budgets.start_request(BANK, 3_000_000).await);
+        assert_eq!(get_debt(&budgets), Duration::from_millis(63));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn debt_delays_only_its_bank_whose_requests_start_one_at_a_time() {
         let (budgets, start_time) = (create_budgets(), Instant::now());
         add_debt(&budgets, BURST + Duration::from_secs(2)).await;
-        assert!(budgets.start_request(BankId(2)).now_or_never().is_some());
-        assert!(budgets.start_request(BANK).now_or_never().is_none());
+        assert!(budgets.start_request(BankId(2), 0).now_or_never().is_some());
+        assert!(budgets.start_request(BANK, 0).now_or_never().is_none());
         let requests = [(); 3].map(async |()| {
-            let meter = budgets.start_request(BANK).await;
+            let meter = budgets.start_request(BANK, 0).await;
             let delay_seconds = start_time.elapsed().as_secs();
             tokio::task::yield_now().await;
             meter.0.usage.lock().cpu_time = Duration::from_secs(4);
@@ -245,7 +259,7 @@ mod tests {
         static RUNNING_COUNT: AtomicUsize = AtomicUsize::new(0);
         let (budgets, mut tasks) = (CpuBudgets { thread_count: 2, ..create_budgets() }, vec![]);
         for _ in 0..8 {
-            tasks.push(tokio::spawn(budgets.start_request(BANK).await.run_handler(async {
+            tasks.push(tokio::spawn(budgets.start_request(BANK, 0).await.run_handler(async {
                 tokio::task::yield_now().await;
                 tokio::task::block_in_place(|| {
                     assert!(RUNNING_COUNT.fetch_add(1, Ordering::SeqCst) < 2);

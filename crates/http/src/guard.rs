@@ -44,7 +44,8 @@ pub(crate) async fn guard_request<B: Backend>(
         Ok((identity, permit, bytes)) => {
             let check = CredentialCheck { backend: service.backend.clone(), identity };
             let rule = check.select_rule(route, &parts.method);
-            let is_large = bytes.len() > MAX_INLINE_BODY_BYTES;
+            let body_bytes = bytes.len();
+            let is_large = body_bytes > MAX_INLINE_BODY_BYTES;
             let mut request = Request::from_parts(parts, bytes.into());
             request.extensions_mut().insert(identity.principal);
             let handler =
@@ -52,7 +53,7 @@ pub(crate) async fn guard_request<B: Backend>(
             // The wait follows the body, which would otherwise fill its connection's window.
             let meter = match identity.principal {
                 Principal::Bank(bank) if takes_list(route) => {
-                    Some(service.cpu_budgets.start_request(bank).await)
+                    Some(service.cpu_budgets.start_request(bank, body_bytes).await)
                 }
                 _ => None,
             };

@@ -7,6 +7,9 @@ use zledger_replica::{Ports, Service};
 use zledger_types::MemoryStatus;
 
 const INTERVAL: Duration = Duration::from_millis(200);
+/// With less memory, transparent huge pages are disabled: under load, the allocator's partly used
+/// ones add about 75 MiB. See `journal/bank-limits.md`.
+const MIN_BYTES_FOR_HUGE_PAGES: u64 = 2 << 30;
 
 /// The names that differ between the two versions of cgroups.
 struct Hierarchy {
@@ -38,6 +41,11 @@ const HIERARCHIES: [Hierarchy; 2] = [
 
 /// Reports the memory to `service` from a thread of its own, for as long as the process runs.
 pub(crate) fn start_monitor(service: Service<impl Ports + Send + 'static>) -> std::io::Result<()> {
+    if measure_memory(Path::new("/")).is_some_and(|it| it.total_bytes < MIN_BYTES_FOR_HUGE_PAGES)
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
     let monitor = move || {
         loop {
             if let Some(memory) = measure_memory(Path::new("/")) {
