@@ -10,6 +10,10 @@ from .record import Fault
 # A certificate is valid from a day before its creation, so a clock may also be this far behind.
 MAX_OFFSET_SECONDS = 20 * 3_600
 OFFSET_RANGES = ((10, 50), (100, MAX_OFFSET_SECONDS))
+# A sample counts for 5 s, so successive minorities with one offset would be an agreeing majority.
+# An episode lasts at least 1 s, and its offset keeps this distance from a region's last few.
+MIN_OFFSET_DISTANCE_SECONDS = 3
+RECENT_OFFSET_COUNT = 6
 
 
 class ClockFaults(Injector):
@@ -20,6 +24,7 @@ class ClockFaults(Injector):
         super().__init__(cluster, client, f"clocks {client.record.seed}")
         self._minority = (client.replica_count - 1) // 2
         self._regions = [RegionFaults(cluster, client, region) for region in client.regions]
+        self._offsets: dict[str, list[int]] = {region: [] for region in client.regions}
 
     async def run_stages(self) -> None:
         """Run the rows of docs/time.md that hold only while the links and other replicas work."""
@@ -51,9 +56,17 @@ class ClockFaults(Injector):
 
     async def _step_clocks(self, faults: RegionFaults, count: int, sign: int) -> None:
         """Give one offset to `count` replicas, the leader among them."""
-        offset_seconds = sign * self.random.randint(*self.random.choice(OFFSET_RANGES))
+        offset_seconds = self._draw_offset(faults.region, sign)
         for replica in (await faults.list_leader_first())[:count]:
             self._set_offset(faults.region, replica, offset_seconds)
+
+    def _draw_offset(self, region: str, sign: int) -> int:
+        recent = self._offsets[region][-RECENT_OFFSET_COUNT:]
+        while True:
+            offset = sign * self.random.randint(*self.random.choice(OFFSET_RANGES))
+            if all(abs(offset - other) >= MIN_OFFSET_DISTANCE_SECONDS for other in recent):
+                self._offsets[region].append(offset)
+                return offset
 
     def _set_offset(self, region: str, replica: int, offset_seconds: int) -> None:
         self.cluster.replace_link(region, replica, "clock-offset", str(offset_seconds))
