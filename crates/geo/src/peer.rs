@@ -227,9 +227,16 @@ impl Peer {
         let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
         let summary = &head.channels[self.id.index()];
         let outcome_count = summary.outcomes.size;
-        senders.outcomes.poll_ranges(now, (outcome_count, outcome_count), store, outputs)?;
+        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
+        senders.outcomes.poll_ranges(
+            now,
+            (outcome_count, outcome_count),
+            rtt_ms,
+            store,
+            outputs,
+        )?;
         let end_index = self.flush_extent.poll_end_index(head, self.id);
-        senders.holds.poll_ranges(now, (end_index, summary.holds.size), store, outputs)
+        senders.holds.poll_ranges(now, (end_index, summary.holds.size), rtt_ms, store, outputs)
     }
 
     /// Sends a status if one is due.

@@ -2,12 +2,14 @@
 //!
 //! The sender reads consecutive parcels from its outbox and attaches one range proof against a
 //! head that it has sent. The receiver buffers ranges as raw bytes, and verifies and decodes them
-//! only as fast as its region applies them. Its status reports a cursor and the free buffer space,
-//! so the backlog stays on the sender's disk.
+//! only as fast as its region applies them. Its status reports a cursor and a window that
+//! follows that rate, so the backlog stays on the sender's disk. The sender spreads each window
+//! over a round trip.
 //!
 //! The sender has no retransmission timer, which could flood a slow link with copies. It repeats
 //! only what the receiver asks for by changing the epoch.
 
+mod credit;
 mod receiver;
 mod sender;
 
@@ -20,7 +22,7 @@ struct Profile {
     lane: Lane,
     /// A range closes once its parcels reach this size.
     range_bytes: usize,
-    /// The size of the receiver's buffer.
+    /// The size of the receiver's buffer, and so the largest window.
     window_bytes: u64,
 }
 

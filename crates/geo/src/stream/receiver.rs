@@ -11,6 +11,7 @@ use zledger_types::{
     ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
 };
 
+use super::credit::Credit;
 use super::get_profile;
 use crate::amounts::StreamTotals;
 use crate::heads::HeadReceiver;
@@ -39,6 +40,7 @@ pub(crate) struct StreamReceiver {
     /// on arrival.
     queue: VecDeque<(ParcelRange, Option<Arc<CertifiedHead>>)>,
     queued_bytes: u64,
+    credit: Credit,
     received_count: u64,
     /// The range that contains parcel `proposed_count`.
     verified: Option<VerifiedRange>,
@@ -75,6 +77,7 @@ impl StreamReceiver {
             heads: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            credit: Credit::default(),
             received_count: parcel_count,
             verified: None,
             proposed_count: parcel_count,
@@ -90,6 +93,7 @@ impl StreamReceiver {
     /// Forgets the ranges from the first whose head was lost with the previous session. That one
     /// can never be verified, and a restart after the first status would repeat a whole window.
     pub fn open_session(&mut self) {
+        self.credit = Credit::default();
         let is_orphan = |(range, head): &(ParcelRange, Option<_>)| {
             head.is_none() && !self.heads.contains_key(&range.tree_size)
         };
@@ -103,7 +107,7 @@ impl StreamReceiver {
         StreamCursor {
             epoch: self.epoch,
             next_index: self.received_count,
-            window_bytes: get_profile(self.stream).window_bytes.saturating_sub(self.queued_bytes),
+            window_bytes: self.credit.get_window_bytes().saturating_sub(self.queued_bytes),
         }
     }
 
@@ -150,6 +154,8 @@ impl StreamReceiver {
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let is_starved = self.queue.is_empty() && self.get_progress().0 > self.received_count;
+        self.credit.advance(now, is_starved);
         let (applied_parcels, applied_transfers) = get_applied_counts(view, self.stream);
         while self.proposed_count < applied_parcels + MAX_PROPOSED_PARCELS
             && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS
@@ -208,6 +214,8 @@ impl StreamReceiver {
         let head = head?.clone();
         let (range, _) = self.queue.pop_front()?;
         self.queued_bytes -= range.get_window_cost();
+        self.credit
+            .record_consumption(range.get_window_cost(), get_profile(self.stream).window_bytes);
         let parcels = range.split_parcels().filter(|parcels| {
             let leaves = hash_parcels(parcels);
             verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head)).is_ok()

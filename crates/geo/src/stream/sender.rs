@@ -5,6 +5,7 @@ use std::io;
 
 use zledger_types::{Now, RegionId, Stream};
 
+use super::credit::MIN_WINDOW_BYTES;
 use super::get_profile;
 use crate::GatewayStore;
 use crate::message::{Message, ParcelRange, StreamCursor};
@@ -12,6 +13,8 @@ use crate::output::Outputs;
 
 /// Bounds the work of one poll. At one poll per 10 ms it allows 1.6 Gbit/s of holds.
 const MAX_RANGES_PER_POLL: usize = 16;
+/// The sender may run this far ahead of its pace. It is the longest interval between polls.
+const MAX_BURST_US: u64 = 10_000;
 /// An idle sender with unacknowledged ranges announces its position this often.
 const POSITION_INTERVAL_MS: u64 = 500;
 
@@ -27,6 +30,8 @@ pub(crate) struct StreamSender {
     inflight: VecDeque<(u64, u64)>,
     inflight_bytes: u64,
     last_send_ms: u64,
+    /// The time at which the ranges so far would have been sent at one window per round trip.
+    paced_until_us: u64,
 }
 
 impl StreamSender {
@@ -39,6 +44,7 @@ impl StreamSender {
             inflight: VecDeque::new(),
             inflight_bytes: 0,
             last_send_ms: 0,
+            paced_until_us: 0,
         }
     }
 
@@ -64,12 +70,16 @@ impl StreamSender {
         &mut self,
         now: Now,
         (end_index, tree_size): (u64, u64),
+        rtt_ms: u64,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let window_bytes = self.cursor.window_bytes.min(get_profile(self.stream).window_bytes);
         for _ in 0..MAX_RANGES_PER_POLL {
-            if self.next_index >= end_index || self.inflight_bytes >= window_bytes {
+            if self.next_index >= end_index
+                || self.inflight_bytes >= window_bytes
+                || self.paced_until_us > now.monotonic_us + MAX_BURST_US
+            {
                 break;
             }
             let range = match self.read_range(end_index, tree_size, store) {
@@ -80,6 +90,9 @@ impl StreamSender {
             self.next_index = range.get_end_index();
             self.inflight.push_back((self.next_index, range.get_window_cost()));
             self.inflight_bytes += range.get_window_cost();
+            let duration_us =
+                rtt_ms * 1000 * range.get_window_cost() / window_bytes.max(MIN_WINDOW_BYTES);
+            self.paced_until_us = self.paced_until_us.max(now.monotonic_us) + duration_us;
             self.send_range(now, range, outputs);
         }
         let is_idle = now.monotonic_ms() - self.last_send_ms >= POSITION_INTERVAL_MS;

@@ -138,10 +138,8 @@ fn drain_resumes_at_the_cursor_after_both_leaders_change() {
     assert!(resent_bytes < first_pass_bytes / 4, "{resent_bytes} of {first_pass_bytes}");
 }
 
-#[test]
-fn paused_receiver_bounds_its_proposals_and_the_sender() {
-    let mut cluster = Cluster::new(2, 200, 1);
-    cluster.regions[1].is_replay_paused = true;
+/// Creates 400,000 holds of about 150 bytes from region 0 to region 1.
+fn submit_large_holds(cluster: &mut Cluster) {
     for _ in 0..400 {
         (0..1000).for_each(|_| cluster.submit_transfer(0, 1));
         for request in &mut cluster.regions[0].pending.requests {
@@ -151,13 +149,43 @@ fn paused_receiver_bounds_its_proposals_and_the_sender() {
         }
         cluster.run_step();
     }
+}
+
+#[test]
+fn paused_receiver_bounds_its_proposals_and_the_sender() {
+    let mut cluster = Cluster::new(2, 200, 1);
+    cluster.regions[1].is_replay_paused = true;
+    submit_large_holds(&mut cluster);
     cluster.run_for(3000);
     let proposed_count: usize =
         cluster.regions[1].pending.commands.iter().map(Command::get_weight).sum();
     assert!((32_768..33_024).contains(&proposed_count), "{proposed_count}");
     let sent_mebibytes = cluster.network.sent_byte_count >> 20;
-    assert!((48..56).contains(&sent_mebibytes), "{sent_mebibytes}");
+    // The proposed holds have 5 MiB, and earn at most as much credit.
+    assert!((7..14).contains(&sent_mebibytes), "{sent_mebibytes}");
     cluster.regions[1].is_replay_paused = false;
+    cluster.drain_and_check(2000);
+}
+
+#[test]
+fn backlog_starts_without_a_burst_and_accelerates_to_the_receivers_rate() {
+    let mut cluster = Cluster::new(2, 200, 1);
+    cluster.run_for(1000);
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_for(4000);
+    submit_large_holds(&mut cluster);
+    cluster.run_for(31_000);
+    cluster.network.heal_links();
+    let sample_sent_bytes = |_| {
+        let initial_bytes = cluster.network.sent_byte_count;
+        cluster.run_for(20);
+        cluster.network.sent_byte_count - initial_bytes
+    };
+    let samples = (0..500).map(sample_sent_bytes);
+    let samples: Vec<u64> = samples.skip_while(|&bytes| bytes < 100_000).collect();
+    assert!(samples[..10].iter().all(|&bytes| bytes < 600_000), "{samples:?}");
+    // The initial window would carry 30 MB in these 3 s.
+    assert!(samples[..150].iter().sum::<u64>() > 55_000_000, "{samples:?}");
     cluster.drain_and_check(2000);
 }
 
