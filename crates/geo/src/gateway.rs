@@ -285,6 +285,15 @@ impl<S: GatewayStore> Gateway<S> {
             .all(|&peer| self.acceptance.is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
     }
 
+    /// Returns a counter whose slope is the rate at which new deliveries become due: the holds that
+    /// the peers create, and an outcome for each hold that this region creates.
+    pub fn count_arrivals(&self) -> u64 {
+        let counts = self.peers.iter().flat_map(|(id, peer)| {
+            [peer.arrivals.get_count(), self.view.peers[id.index()].sent_count]
+        });
+        counts.fold(0, u64::saturating_add)
+    }
+
     /// Returns the recent median round trip to `region`, or `None` if the link is silent.
     pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
         let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;

@@ -23,6 +23,7 @@
 //! region at the other end of a direct session; anything relayed carries signatures.
 
 mod amounts;
+mod arrivals;
 mod flush;
 mod gateway;
 mod global;

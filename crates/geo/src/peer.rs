@@ -11,6 +11,7 @@ use zledger_types::{
 };
 
 use crate::GatewayStore;
+use crate::arrivals::ArrivalCounter;
 use crate::flush::FlushExtent;
 use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
 use crate::lag::LagDetector;
@@ -37,6 +38,7 @@ pub(crate) struct Peer {
     /// The number of the last status sent.
     status_number: u64,
     pub link: LinkMonitor,
+    pub arrivals: ArrivalCounter,
     holds: StreamReceiver,
     outcomes: StreamReceiver,
     throttle: DrainThrottle,
@@ -84,6 +86,7 @@ impl Peer {
             incarnation,
             status_number: 0,
             link: LinkMonitor::new(settings, view.peers[id.index()].link, now),
+            arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
             throttle: DrainThrottle::default(),
@@ -149,6 +152,7 @@ impl Peer {
     }
 
     pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.arrivals.handle_head(&certified.head, self.region);
         self.holds.handle_proven_head(certified);
         self.outcomes.handle_proven_head(certified);
     }

@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
     /// The holds and outcomes per second that the pacer allowed when this replica last led.
     pub pacer_rate: AtomicU64,
+    /// The gateway's [`count_arrivals`](zledger_geo::Gateway::count_arrivals) in a leadership.
+    pub arrival_count: Mutex<Option<(Leadership, u64)>>,
     /// The head of the last executed seal.
     pub executed_head: Mutex<Option<Head>>,
     /// The highest head that this replica certified as a leader.

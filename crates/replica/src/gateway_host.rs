@@ -319,6 +319,7 @@ impl Actor for GatewayHost {
             HeadVerdict::Pending
         };
         *self.context.head_verdict.lock() = Some((leadership, verdict));
+        *self.context.arrival_count.lock() = Some((leadership, gateway.count_arrivals()));
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
         for output in outputs {

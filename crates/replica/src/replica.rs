@@ -99,6 +99,7 @@ impl<P: Ports> Replica<P> {
             head_verdict: Mutex::default(),
             is_waiting_for_regions: false.into(),
             round_trips_ms: Mutex::default(),
+            arrival_count: Mutex::default(),
             executed_head: Mutex::default(),
             certified_head: Mutex::default(),
             pacer_rate: 0.into(),

@@ -159,6 +159,11 @@ impl Batcher {
         self.pacer.get_rate()
     }
 
+    /// Records the gateway's count of the deliveries that became due, which sets the pacer's floor.
+    pub fn record_arrivals(&mut self, count: u64) {
+        self.pacer.record_arrivals(count);
+    }
+
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
         let mut due_time_us = self.seal_timer.get_due_time_us();

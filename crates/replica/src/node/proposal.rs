@@ -30,7 +30,12 @@ impl Node {
     pub(super) fn propose_blocks(&mut self, now: Now, ports: &impl Ports) -> Option<u64> {
         let last_index = self.consensus.get_status().last_index;
         let can_start_round = self.can_start_round(last_index);
-        let (_, batcher) = self.leader_state.as_mut()?;
+        let (leadership, batcher) = self.leader_state.as_mut()?;
+        if let Some((counted_in, arrival_count)) = *self.context.arrival_count.lock()
+            && counted_in == *leadership
+        {
+            batcher.record_arrivals(arrival_count);
+        }
         batcher.advance(now, self.context.history.get_height());
         self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
         if !can_start_round {
