@@ -58,7 +58,7 @@ Filling at the writer's pace doubles the bytes of a burst, and during a drain th
 | A fixed reserve on every replica | 5 GB of zeros at the start of any local cluster. Rejected by reasoning |
 | **36 bytes for each hold that this region buffers, up to 256 MiB** | Chosen. It costs 16 kB/s during a real outage, and nothing otherwise |
 
-A region cannot know what its peers buffer, so it assumes the same as its own. If they buffer more, the filling follows the writer again once the reserve is used. The reserve consists of ordinary spare segments, which recovery already checked and removed, so no format changed.
+A region cannot know what its peers buffer, so it assumes the same as its own. If they buffer more, the filling follows the writer again once the reserve is used. The reserve consists of ordinary spare segments, which recovery already checked and removed, so no format changed. It now applies only with `shared_host`: [replay-pacing.md](replay-pacing.md#tuning-for-a-shared-host).
 
 ## Torn or corrupt
 

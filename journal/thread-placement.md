@@ -39,6 +39,8 @@ the wait for the leader's executor had a p99 of 5.0 ms in a reference drain at 8
 it had 1.6 and 0.8 ms, at 700,000 and 650,000/s. A core for each leader needs the replicas of one host to
 agree on it.
 
+The halves now apply only with `shared_host`: [replay-pacing.md](replay-pacing.md#tuning-for-a-shared-host).
+
 ## Limit
 
 Above 800,000/s the bulk half is saturated: the followers' executors take 8 cores, index flushes 1.6,

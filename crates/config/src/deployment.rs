@@ -204,6 +204,8 @@ impl Deployment {
             snapshot_interval: None,
             min_available_bytes: None,
             scrub_bytes_per_second: None,
+            background_bytes_per_second: None,
+            shared_host: false,
             advertise: None,
             peers: peers.collect(),
             remote_regions: remote_regions.collect(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::{keys, tls};
 pub const DEFAULT_ELECTION_TIMEOUT_MS: u64 = 300;
 
 const MIN_ELECTION_TIMEOUT_MS: u64 = 50;
+const BACKGROUND_RATES: RangeInclusive<u64> = 1 << 20..=16 << 30;
 
 /// The TOML file that `zledger server --config` reads. On disk, paths are relative to the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +59,12 @@ pub struct ServerConfig {
     /// Whether the leader trades CPU and syncs for a lower latency under light load.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub overlap_rounds: bool,
+    /// Whether other replicas use this host's cores and disk. Bulk threads then keep to half of the
+    /// cores, the WAN transport yields to them, and the log reserves space during an outage. That
+    /// lowers a drain's p99 on a shared host, and gains nothing on a dedicated one. See
+    /// `journal/replay-pacing.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shared_host: bool,
     /// The work between snapshots, in units of one transfer, if not the replica's default. A lower
     /// value shortens a restart and writes more to disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -67,6 +75,9 @@ pub struct ServerConfig {
     /// The read bandwidth of the background scrub, if not 2 MiB/s. 0 turns it off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_bytes_per_second: Option<u64>,
+    /// The disk bandwidth of snapshots and index merges under load, if not 8 MiB/s.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub background_bytes_per_second: Option<u64>,
     /// Where this replica is reached. Required unless it is in the trust root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertise: Option<Endpoints>,
@@ -195,6 +206,13 @@ impl ServerConfig {
         }
         if self.worker_threads == Some(0) {
             return Err("worker_threads is 0, expected at least 1".to_owned());
+        }
+        if let Some(rate) = self.background_bytes_per_second
+            && !BACKGROUND_RATES.contains(&rate)
+        {
+            return Err(format!(
+                "background_bytes_per_second is {rate}, expected {BACKGROUND_RATES:?}"
+            ));
         }
         if self.election_timeout_ms < MIN_ELECTION_TIMEOUT_MS {
             let timeout_ms = self.election_timeout_ms;

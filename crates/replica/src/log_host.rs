@@ -71,7 +71,10 @@ impl Preallocation {
     /// as many holds as this region does. The replay uses that space without replacing it.
     fn get_reserve_bytes(&self) -> u64 {
         let view = self.context.history.get_view();
-        if view.is_reconciling() || self.context.health.is_low_on_space() {
+        if !self.context.settings.reserves_log_space
+            || view.is_reconciling()
+            || self.context.health.is_low_on_space()
+        {
             return 0;
         }
         let autonomous = view.peers.iter().filter(|peer| peer.link.mode == LinkMode::Autonomous);

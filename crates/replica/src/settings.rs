@@ -16,6 +16,10 @@ pub struct Settings {
     /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
     /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
     pub overlap_rounds: bool,
+    /// Whether log segments are zero-filled during an outage, which halves the replay's writes. It
+    /// is off because only a disk that several replicas share gains from it. See
+    /// `journal/replay-pacing.md`.
+    pub reserves_log_space: bool,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
@@ -51,6 +55,7 @@ impl Default for Settings {
         Self {
             election_timeout_ms: 300,
             overlap_rounds: false,
+            reserves_log_space: false,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
             mirror_holder_count: 3,

@@ -53,6 +53,7 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     _ = std::fs::create_dir(&config.data_directory);
     let process = Process { config, genesis, signer, disk: open_disk(config)? };
     let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &process.signer)?;
+    crate::scheduling::set_core_split(config.shared_host);
     let runtime = create_runtime(config)?;
     let wan_runtime = wan::create_runtime(config)?;
     let _runtime_guard = wan_runtime.enter();
@@ -255,6 +256,9 @@ fn build_settings(config: &ServerConfig) -> Settings {
     Settings {
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
+        reserves_log_space: config.shared_host,
+        background_bytes_per_second: (config.background_bytes_per_second)
+            .unwrap_or(defaults.background_bytes_per_second),
         link: config.link,
         link_bandwidths_mbit: (config.remote_regions.iter())
             .map(|region| (region.name.clone(), region.bandwidth_mbit))

@@ -1,4 +1,4 @@
-//! Keeps bulk work off the cores that a local transfer needs.
+//! Keeps bulk work off the cores that a local transfer needs, on a host with several replicas.
 //!
 //! Linux often wakes a thread on the core of its waker, or behind a running thread, even while other
 //! cores are idle. A replay's threads run for a millisecond at a time, so each such wake-up delays a
@@ -7,6 +7,7 @@
 //! a host choose the same halves. See `journal/thread-placement.md`.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -31,6 +32,13 @@ static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 });
 
+static ARE_CORES_SPLIT: AtomicBool = AtomicBool::new(false);
+
+/// Sets whether the threads that enter a class from now on are confined to half of the cores.
+pub(crate) fn set_core_split(is_split: bool) {
+    ARE_CORES_SPLIT.store(is_split, Ordering::Relaxed);
+}
+
 impl ThreadClass {
     /// Moves the calling thread into this class. A failure only costs latency.
     pub fn enter(self) {
@@ -42,6 +50,9 @@ impl ThreadClass {
     fn try_enter(self) -> rustix::io::Result<()> {
         if self == Self::Background {
             rustix::process::nice(BACKGROUND_NICE)?;
+        }
+        if !ARE_CORES_SPLIT.load(Ordering::Relaxed) {
+            return Ok(());
         }
         let Some(cores) = self.select_cores(&CORES) else { return Ok(()) };
         let mut set = CpuSet::new();

@@ -16,10 +16,11 @@ use crate::scheduling::ThreadClass;
 
 /// Returns a runtime with a thread for each link, up to `worker_threads`.
 pub(crate) fn create_runtime(config: &ServerConfig) -> std::io::Result<Runtime> {
+    let class = if config.shared_host { ThreadClass::Background } else { ThreadClass::Bulk };
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.remote_regions.len().clamp(1, config.get_worker_threads()))
         .thread_name("wan")
-        .on_thread_start(|| ThreadClass::Background.enter())
+        .on_thread_start(move || class.enter())
         .enable_all()
         .build()
 }

@@ -60,9 +60,11 @@ impl ConfigWriter<'_> {
             worker_threads: Some(options.worker_threads.unwrap_or(worker_threads)),
             election_timeout_ms: options.election_timeout_ms.unwrap_or(election_timeout_ms),
             overlap_rounds,
+            shared_host: options.topology.list_replicas().len() > 1,
             snapshot_interval: options.snapshot_interval,
             min_available_bytes: options.min_available_bytes,
             scrub_bytes_per_second: None,
+            background_bytes_per_second: None,
             advertise: (replica.index >= options.topology.replica_count).then(|| {
                 let address = self.ports.get_internal_address(region, replica.index).to_string();
                 let api_url = self.ports.get_api_url(region, replica.index);
