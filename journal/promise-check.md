@@ -132,6 +132,90 @@ not tell a filling cache from a slow leak.
 2 of the first soak's 9 minutes of checks. The default run went from 78 to 93 s, and from 80 to 96 s on
 two cores, in one concurrent pair each.
 
+## Release 0.2: clocks, limits and the upgrade
+
+The promises were listed from the documents again, by an author of none of the fixes.
+`docs/guarantees.md` has those that the checker now tests. These are left to the cluster tests and the
+simulator:
+
+| Document | Promises outside the checker |
+|---|---|
+| `time.md` | The reset and its statements; a cut-off region that is ahead; the alerts |
+| `upgrading.md` | A refused activation names its cause; the old release refuses an activated directory |
+| `administration.md` | `max_accounts` is exact; disk and memory limits; unlisted certificates; the last operator |
+| `iso20022.md` | Derived ids and placeholders; dates; pacs.009; a report's receipts; the JSON `iso20022` field |
+| `importing.md` | Rows without ids are paid once, with or without a label |
+| `storage.md` | Current disks that return after the 10 s; quarantine; attestation; failed syncs |
+| `backup.md`, `reconciliation.md` | Restores and the abstention after them; the verdicts after an alarm |
+
+### Runs
+
+Dev profile, 3 x 7 unless noted, up to three at once, at load averages of 10 to 510 on 32 cores. Each
+ran on the head of that moment. No run lost, moved or repeated a write, or returned a wrong balance,
+and none timed out.
+
+| Seed | Mode | Requests | Kills; restarts | Wiped; restored; corrupted | Clock steps | Wall time | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | Before the extension | 11,387 | 30; 50 | 4; 4; 1 | 0 | 96 s | Pass |
+| 1 | Default | 16,231 | 33; 46 | 5; 5; 3 | 47 | 126 s | Pass |
+| 1 | Upgrade | 35,728 | 67; 143 | 13; 18; 10 | 71 | 248 s | Finding 2 |
+| 1 | 3 x 3, `--rate 20` | 7,015 | 15; 26 | 2; 4; 1 | 9 | 99 s | Finding 1 |
+| 1 | The same, after its fix | 7,907 | 15; 26 | 2; 4; 1 | 9 | 124 s | Pass |
+| 2 | Default | 21,292 | 33; 54 | 4; 10; 1 | 75 | 116 s | Pass |
+| 3 | Default | 20,602 | 40; 74 | 1; 9; 3 | 73 | 100 s | Pass |
+| 2 | Upgrade, with the withdrawn fix of finding 2 | 31,527 | 71; 135 | 10; 17; 1 | 68 | 223 s | Pass |
+| 3 | Upgrade | 30,371 | 83; 176 | 8; 21; 3 | 33 | 284 s | Pass |
+| 4 | 3 x 3 on two shared cores | 10,010 | 15; 28 | 2; 4; 1 | 18 | 172 s | Pass |
+| 5 | `--seconds 200` | 34,335 | 102; 145 | 21; 26; 9 | 358 | 293 s | Pass |
+| 1 | 3 x 3, `--rate 10` | 6,295 | 15; 26 | 2; 4; 1 | 9 | 124 s | Pass; the unit tests' record |
+| 6 | 3 x 3, edited to provoke finding 3 | 10,892 | 18; 29 | 2; 4; 1 | 10 | 94 s | Finding 3 |
+| 7 | `--seconds 150` | 39,361 | 140; 210 | 13; 30; 7 | 252 | 248 s | Pass |
+| 4 | Upgrade, 3 x 3 | 24,179 | 39; 73 | 3; 7; 1 | 33 | 177 s | Pass |
+| 1 | Default | 22,235 | 33; 47 | 5; 8; 4 | 71 | 128 s | Pass |
+| 8 | `--seconds 120` | 42,968 | 120; 178 | 16; 30; 14 | 247 | 212 s | Finding 4 |
+| 9 | Upgrade | 46,465 | 99; 161 | 12; 32; 7 | 59 | 220 s | Pass |
+| 10 | Default, on 11adcb9 | 25,276 | 40; 64 | 5; 15; 3 | 81 | 104 s | Pass |
+| 8 | `--seconds 120`, on 11adcb9 | 63,010 | 137; 195 | 21; 37; 17 | 239 | 236 s | Pass |
+| 11 | Upgrade, on 11adcb9 | 58,299 | 71; 160 | 10; 25; 8 | 70 | 209 s | Pass |
+
+### Findings
+
+1. **A resend got 429 at a bank's limit. Fixed.** A follower that had been isolated took a recorded
+   transfer for a new one. A refusal for a limit now follows a ReadIndex and a second lookup, which
+   each refused request pays for; that cost was not measured.
+   `resend_to_a_lagging_follower_gets_its_outcome_at_the_limit` failed before the fix.
+2. **An upgrade changes closed statements. Documented, not fixed.** 0.2 adds `iso20022` to the JSON
+   entries of version 1 payments: 7 violations. Omitting the field passed the checker but failed a
+   cluster test, because the CLI builds camt.053 from that JSON and cannot tell a summary from a version
+   2 literal. For pulls from before the activation, the comparison now skips that one field. Checkpoint
+   documents likewise gained `are_totals_withheld`, whose absence is read as false.
+3. **Clocks under a minute ahead win after a region restarts. Documented, not fixed.** With a majority
+   25 to 45 s ahead and working links, a restart of all replicas moved ledger time 35 s into the future,
+   and periods closed early. The samples of other regions are lost, and a leader waits for them only for
+   a lead of over a minute. A lower threshold would hold writes for 5 s after a failover in a long
+   outage. The schedule does not contain this case; to get it, restart the whole third region in
+   `ClockFaults.run_stages`, with such offsets.
+4. **Two successive minorities counted as a majority. Documented, and the schedule changed.** Replicas
+   2, 3 and 6 were 23 s ahead, and then at once 1, 3 and 5 were 24 s ahead. A sample counts for 5 s, so
+   the leader could see five agreeing clocks, and after a restart it had no other region's sample
+   (finding 3). Time moved 23 s ahead. Five clocks within 5 s are no minority, so successive offsets now
+   differ by 3 s. The check is unchanged.
+
+### The changes to existing fault tests
+
+Read as the diff from 4ccdb6d to 304cc10.
+
+| Change | Verdict |
+|---|---|
+| The checker's decoder skipped a payment's UETR, which it had compared | Weaker. Restored |
+| `added_bank_works_in_every_region_under_load` waits for a checkpoint in each region, not only `sg` | Sound. `reconcile` now fails for a region without a report. The load, faults and assertions are the same |
+| `leader_limits_each_bank_and_alternates_between_them` lifts the peak rate | The assertions are the same, but it no longer tests the default settings |
+| `tampering` matches the code `channel_stopped`, not a text that names `sg` | Slightly weaker: the accused region is no longer compared there |
+| A leader with six rebooted followers need not keep its term | An intended change. The test asserts both cases, and convergence |
+| `bank_cannot_debit_or_learn_about_another_bank` asks as a third bank; `audit watch` fails on an unreachable region | Follow documented changes |
+| The simulator attests disks in small regions, and uses a 2 s voter wait in two of three runs | It admits more disk faults than before, but those small regions no longer prove recovery without an operator. New draws change every seed's schedule |
+| The global model counts an abstaining region as a holder, and two `sometimes` properties are conditional | Only the new group with a restore is affected |
+
 ## The checker can fail
 
 Besides the planted records, three throwaway builds ran on 3 x 3, two of them with seed 1.
