@@ -177,6 +177,8 @@ and none timed out.
 | 10 | Default, on 11adcb9 | 25,276 | 40; 64 | 5; 15; 3 | 81 | 104 s | Pass |
 | 8 | `--seconds 120`, on 11adcb9 | 63,010 | 137; 195 | 21; 37; 17 | 239 | 236 s | Pass |
 | 11 | Upgrade, on 11adcb9 | 58,299 | 71; 160 | 10; 25; 8 | 70 | 209 s | Pass |
+| 12 | Default, on e68e7c4 | 28,574 | 33; 64 | 1; 9; 3 | 69 | Not timed | Pass |
+| 13 | Upgrade, `--rate 100 --seconds 1`, on e68e7c4 | 38,061 | 67; 127 | 10; 14; 4 | 21 | Not timed | Pass |
 
 ### Findings
 
