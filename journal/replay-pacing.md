@@ -146,3 +146,82 @@ Before these changes, the 100 Mbit/s scenario once had a ratio of 4.35 with the 
 The roofline for 19.5 million transfers of 30.5 bytes is about 5 s: 1.3 s to reconnect and for the last round trip, and then the largest of 0.8 s on each link, 2.6 s for 4.2 GB of log at 1.6 GB/s, and 3.4 s of CPU on 32 cores. The drain's real cost is 150 core-seconds in executors and 50 in other threads, at 0.55 us for each credit or release, because 21 replicas share the caches and the memory bus. In an executor, account lookups take 29%, SHA-256 16% and decoding 13%.
 
 That roofline leaves the device no time for local commits. With log and index, 21 replicas write 6.4 GB during the drain, which is 4 s of the device. A drain of 15 s gives it 29% of the device's time, and a commit then takes about 1.4 times as long at the median and more in the tail. So 15 s is within reach of the hardware, but not within 1.5 times a p99 of 4 ms: the calmer the baseline, the slower the pacer must drain. What is left to remove is the index entry of each credit (13 bytes, which could be written after the drain at the cost of memory) and the copies on the three spare followers. Neither was built.
+
+## Separate machines
+
+The sections above describe 0.1.0, whose pacer and tuning the following replace.
+
+**Method.** One 8-core virtual machine per replica, and one for `bench --cluster`, with the reference links and load. Traffic passes through a userspace tunnel on each machine, at an MTU of 60,000, and processors differ by up to a factor of 2. A *short* run has 3 x 3 replicas, 1.5 million accounts and 3 million buffered transfers per region; three such ledgers ran side by side, so variants mostly ran on different machines. The backlog was in the page cache. A ratio is the worst region's, and each figure is one run. No run had a violation.
+
+### Credit
+
+At a heal, the peers filled each 48 MiB window at the link's rate. Those 2 s, with a p99 of up to 460 ms, decided the ratio of the whole drain.
+
+The window is now 2 MiB plus a sum of the consumed bytes that decays in 4 s, and the sender spreads one window over a round trip. Each consumed byte frees one byte and grants one more, so data arrives at no more than twice the rate at which it is applied. A window of a multiple of the round trip was rejected by reasoning: under loss a range takes up to four round trips, and a window below that would shrink to its minimum.
+
+| Short runs, the pacer of 0.1.0 | Drain, s | Ratio |
+|---|---|---|
+| Fixed windows | 24.1, 23.9, 14.6 | 16.1, 12.7, 15.2 |
+| Credit (1 MiB, 2 s) | 21.1 | 1.34 |
+| Credit and spreading | 20.8 | 1.18 |
+
+Credit removes the problem. The gain of spreading is within the noise; it stays because it bounds a burst to a few ranges.
+
+The first version failed on narrow links that were saturated in both directions. The probable cause, not traced, is that statuses queue behind the opposite direction, so that the window decays while it waits. Now it does not decay while the receiver waits for parcels that a head has announced. That was changed together with the minimum, the time constant and the pacer's gain. Goodput in Mbit/s, of `drain-*.toml` with one replica per region and a third of the load, on one machine with the relay:
+
+| Link | Fixed windows | First version | Final |
+|---|---|---|---|
+| 20 Mbit/s, the slower direction | 16.6, 16.2 | 13.4 | 16.9, 16.6, 16.4 |
+| 100 Mbit/s | 79.9, 81.5 | 79.4; 57.4 with the old pacer at its floor | 82.3, 82.1, 79.8 |
+| 10 Mbit/s, configured as 1000 | 5.9, 5.8, 6.1 | 4.7, 4.9 | **4.9, 5.3** |
+| 5% loss, the drain in s | 17.9 | 13.9, 14.0 | 10.2, 9.8 |
+
+The misconfigured link is still about 15% slower, for an unknown reason. In these runs a commit needs no network, and the ratio was 0.6 to 3.8 with the final version and 1.0 to 2.7 with fixed windows, depending on the machine. In the short runs, median cross-region finality before the cut was 206 to 309 ms with credit and 215 to 289 ms without.
+
+### One loop
+
+A request is *slow* above a multiple of the normal p99. Every variant has credit.
+
+| Loop, per 50 ms | Multiple | Drain, s | Ratio |
+|---|---|---|---|
+| The two loops of 0.1.0 | | 20.8, 21.1 | 1.18, 1.34 |
+| Multiplicative: +3%, target 3% slow, at most -12% | 1.3 | 22.0 | 1.34 |
+| The same | 1.5 | 32.2, 14.8 | 1.45, 1.15 |
+| Target 5%, at most -12% | 1.3 | 30.4 | 1.27 |
+| Target 5%, at most -6% | 1.5 | 26.8, 11.0, 13.7, 15.5 | 1.96, 1.48, 1.56, 1.71 |
+| Target 10%, at most -6% | 1.5 | 12.3 | 1.24 |
+| Target 3%, at most -8% | 1.75 | 16.8 | 1.75 |
+| Additive: +10,000/s, minus the slow share, at most -20% | 1.5 | 27.6, 20.9 | 1.30, 1.41 |
+| The same | 1.75 | 21.9 | 1.70 |
+| Minus half of the slow share | 1.5 | 27.6; 13.3 | 1.91; 8.2 (invalid) |
+| Minus a third | 1.5 | 13.1 | 1.57 |
+| The median as the normal p99; minus all, and 0.7, of the share | 1.5 | 13.1, 21.6 | 1.26, 1.65 |
+
+The invalid run had the same ratio during its outage, while the leaders' own p99 stayed under 20 ms: the client's machine had slowed. The next run from that client was discarded too.
+
+- **A multiplicative increase is a random walk under noise.** If a host makes more than the target share slow at any rate, the rate falls without limit. Leaders fell to 17,000/s for seconds, and one drain on a shared host, with a floor of 5,000/s, had not ended after 100 s. The slowest leader decides the drain. With an additive increase the tolerated share grows as the rate falls.
+- **The floor** is twice the arrival rate, which the gateway counts from the peers' heads and the region's own holds, plus the 50,000/s at which the loop settles if every request is slow. Latencies at the floor are learned as normal, so a leader that is elected during a drain does not stay there.
+- **A rate that is not used does not grow.** It had reached 3 million/s while the outcomes limited a replay.
+- **The gain of 0.7** lies between the measured 0.5 and 1. The lower quartile stays, for the reason under [Steering by the tail](#steering-by-the-tail).
+
+The differences between neighbouring rows are smaller than those between machines. The new loop is simpler and follows the host; it was not shown to be faster.
+
+### Tuning for a shared host
+
+On separate machines, the short runs without the core halves, the WAN threads' priority and the log's reserve, one at a time, took 11.0, 13.7 and 15.5 s at ratios of 1.48, 1.56 and 1.71, against 26.8 s and 1.96 with all three. Without any of them, two other loops took 14.8 against 32.2 s and 20.9 against 27.6 s. Other machines ran the comparisons, so this shows no loss, and not a gain.
+
+With 9 replicas on one 8-core machine, dropping the priority and the reserve took the drain from 17.7, 20.2 and 21.4 s to 24.2, 23.8 and 23.4 s, and the ratio from 1.9, 6.6 and 3.9 to 3.3, 7.0 and 3.7. So all three moved behind `shared_host`, which the testbed sets. The background budget became a setting; no other value was measured.
+
+That machine is overloaded, and misses the ratio with every build: 4.3, 5.4 and 6.9 before these changes, and 5.2 and 5.3 after them. Seven such machines then ran gains of 1 and 0.7 in turn: 15.4 to 23.5 s at ratios of 2.5 to 13.6, and 13.9 to 18.6 s at 2.5 to 10.7. The rate stayed far above the floor although the clients' p99 was many times its baseline. **The probable cause, not traced, is that the pacer sees only the latency inside the node actor**, and not the wait of the HTTP threads or the load generator for a core. The old pacer has the same input.
+
+### Result
+
+| 3 x 7 replicas | Drain, s | Ratio by region | Baseline p99, ms |
+|---|---|---|---|
+| Before, short | 23.6 | 6.67, 4.76, 3.75 | 17-26 |
+| **After, the full reference** | 41.4 | 1.24, 1.41, 1.47 | 14-23 |
+| **The same again** | 38.5 | 1.24, 1.29, 1.48 | 12-13 |
+
+The first row has the short run's accounts and backlog. The full runs end before the rejoin steps.
+
+Not measured: 2-core machines, an MTU of 1,500, a backlog outside the page cache, and 21 replicas on one machine.
