@@ -58,14 +58,29 @@ at 1 GiB it allows each bank 290 writes/s. A floor of a quarter would let a floo
 
 `checks/isolation/run` found that a write timeout does not protect a memory cap: within the timeout, 64
 unread streams and abandoned resends took a replica to 1,751 MiB. With pages that halve for each further
-stream of a credential, the peak was 532 MiB. The check's first cap, 512 MiB, is below that, and it is
-now 768 MiB.
+stream of a credential, the peak was 532 MiB, so the check's cap of 512 MiB was raised to 768 for a while.
 
 A wrong guess was that the resends held the rest. Letting each bank run only one large read of old
 blocks at a time gave peaks of 549 to 672 MiB in four runs, and was dropped. Its effect on latency could
 not be told from the noise, at load averages of 120 to 200 on 32 cores.
 
-## The isolation check has not passed
+Back at 512 MiB, that abuse still ended a replica, and the other bank had 719 errors. Peak RSS in single
+runs of 6 s, with one replica in each region and no cap:
+
+| Variant | MiB |
+|---|---|
+| No abuse; without transparent huge pages | 238; 198 |
+| Only the streams; only the resends, on 8 threads | 399; 350 |
+| Both | 524 |
+| Both, with `MIMALLOC_PURGE_DELAY=10` | 494 |
+| Both, without huge pages | 448 |
+| Both, with those two changes | 374 |
+
+So the resends did hold 112 MiB. A bank now has at most 4 threads, and huge pages are disabled below
+2 GiB; the thread limit was not measured by itself. The purge delay is unchanged, because it would apply to
+every machine and its cost was not measured. The margin under the cap is small.
+
+## The first isolation check
 
 `PROFILE=dev checks/isolation/run --seconds 5`, without the local flood, at load averages of 150 to 430
 on 32 cores. The baseline p99 of a transfer was 16 to 2,363 ms, so the ratios prove neither a success
@@ -87,3 +102,37 @@ still parsed and looked up, because it may be a resend, and this abuser ignores 
 Idle connections made some connects time out in every run, because their burst overflowed the listen
 backlog. With a backlog of 8,192, three runs of 3 s without the caps had no error, and a median
 connection ratio of 2.70.
+
+## CPU time
+
+A refused batch cost a parse and a lookup, and a resend of scattered old ids up to 2 s, as often as the
+bank liked. Only the last option was built.
+
+| Option | Decision |
+|---|---|
+| Refuse a limited bank before parsing | A resend would not get its outcome |
+| Delay only the 429 | It misses invalid bodies, resends and abandoned requests |
+| Charge all CPU time | It would slow an import by a bank that is alone, and the leader already paces new writes |
+| Charge the thread CPU time of what records nothing new, and delay the next request | Chosen |
+
+The wait follows the body, because unread bodies would fill the HTTP/2 connection's window, and precedes
+the handler, so that a cancelled request frees its permit at once. A charge after the fact cannot stop
+eight requests that start together, hence the bound on threads and the one-at-a-time queue.
+
+Cores used by one region's three replicas, without and with the abuse. The first two columns are single
+runs of 8 s at a load average above 100; the last is a run of 15 s on an otherwise idle machine.
+
+| Abuse | No budget | Handler's CPU time | Also the body, and 4 threads |
+|---|---|---|---|
+| Rejections | 1.19 to 3.59 | 1.23 to 1.57 | 1.42 to 1.69 |
+| Namespaces | 1.38 to 2.02 | 1.33 to 1.90 | 1.44 to 1.54 |
+| Abandoned work | 1.25 to 6.31 | A replica ended | 1.45 to 2.39 |
+
+A wrong guess was that parsing is the cost of the XML. It fails at once, and the cost was receiving
+500 MB/s, in the connection's task. With 1 ns for each byte, 173 requests/s became 15.
+
+Still uncharged: single writes and reads, and a body that is discarded after a 429 for too many requests
+in flight. Both cost in proportion to the bytes that the bank sends.
+
+On the shared machine, three runs of each abuse had no error and medians of at most 1.34, but baselines of
+10 to 55 ms, and one run of rejections had a ratio of 3.11. There, a run without any abuse had 2.35.
