@@ -205,7 +205,8 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     restore_single_replica(&cluster).await;
 
-    let number = get_number("va").await;
+    let (number, restored_height) =
+        (get_number("va").await, cluster.get_newest_status("sg").await.height);
     cluster.controller.heal(Some(["sg", "va"]), false).await.unwrap();
     cluster.settle_transfer("sg:1:1", "va:2:1", 5).await;
     // This exceeds the longest global election timeout.
@@ -214,6 +215,8 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
 
     cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("sg", "fra").await;
+    // The first of them can be entries that fra proposed before the restore.
+    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].height > restored_height).await;
     cluster.run_json("audit watch --state watch.json --once").await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("va", "sg").await;

@@ -48,38 +48,35 @@ impl<P: Ports> Service<P> {
         // An alarm about this region stops all of its channels.
         let is_stopped = |region: RegionId| view.peers[region.index()].alarm.is_some();
         let own_region = self.context.region();
-        let mut obstacles = Vec::new();
+        let name_obstacle = |cause| {
+            format!("protocol version {version} needs the support of every replica: {cause}")
+        };
+        // A leader change loses a call, so silence is a reason to try again.
+        let mut silence = None;
         for region in self.context.genesis.region_ids() {
-            if region == own_region || !is_stopped(region) && !is_stopped(own_region) {
-                obstacles.extend(self.list_obstacles(region, version).await?);
+            if region != own_region && (is_stopped(region) || is_stopped(own_region)) {
+                continue;
+            }
+            let (name, to) =
+                (self.context.genesis.get_region_name(region), Address { region, replica: None });
+            let CallResult::MemberVersions(members) =
+                self.call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
+            else {
+                let cause = format!("{name} is unreachable, or its leader runs an older release");
+                return Err(ServiceError::Unavailable(name_obstacle(cause)));
+            };
+            for (replica, supported) in members {
+                match supported {
+                    Some(supported) if supported < version => {
+                        return Err(ServiceError::Unsupported(name_obstacle(format!(
+                            "replica {replica} of {name} supports only version {supported}"
+                        ))));
+                    }
+                    Some(_) => {}
+                    None => silence = Some(format!("replica {replica} of {name} is unreachable")),
+                }
             }
         }
-        obstacles.is_empty().then_some(()).ok_or_else(|| {
-            let obstacles = obstacles.join("; ");
-            ServiceError::Unsupported(format!(
-                "protocol version {version} needs the support of every replica: {obstacles}"
-            ))
-        })
-    }
-
-    /// Describes each member of `region` that is not known to support `version`.
-    async fn list_obstacles(
-        &self,
-        region: RegionId,
-        version: ProtocolVersion,
-    ) -> Result<Vec<String>, ServiceError> {
-        let (name, to) =
-            (self.context.genesis.get_region_name(region), Address { region, replica: None });
-        let CallResult::MemberVersions(members) =
-            self.call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
-        else {
-            return Ok(vec![format!("{name} is unreachable, or its leader runs an older release")]);
-        };
-        let obstacles = members.into_iter().filter_map(|(replica, supported)| match supported {
-            None => Some(format!("replica {replica} of {name} is unreachable")),
-            Some(supported) => (supported < version)
-                .then(|| format!("replica {replica} of {name} supports only version {supported}")),
-        });
-        Ok(obstacles.collect())
+        silence.map_or(Ok(()), |cause| Err(ServiceError::Unavailable(name_obstacle(cause))))
     }
 }
