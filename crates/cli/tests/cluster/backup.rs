@@ -195,6 +195,8 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
         let number = get_number(other).await + 2;
         cluster.wait_for_checkpoint(region, |checkpoint| checkpoint.number > number).await;
     };
+    // A backup from a disk is verified by the region's own heads in its checkpoints.
+    cluster.wait_for_checkpoint("sg", |it| it.heads.contains_key("sg")).await;
     for region in ["sg", "fra"] {
         cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
     }
