@@ -82,3 +82,13 @@ average 50 on 32 cores), with the log in the page cache, so it shows only that n
 |---|---|---|---|
 | Without a backup | 106.5 | 17.5 | 13.1 |
 | With backups | 22.3 | 11.3 | 12.9 |
+
+## Two races in the test of an abstention
+
+`restored_region_is_no_part_of_a_global_majority_until_the_others_meet` failed once in CI. It waited for
+three checkpoints and then cut a link, but up to four entries from before the restore can commit first,
+and the region then rightly still abstains. In 96 runs under load, the last wait timed out in exactly the
+80 in which the abstention had not ended. The test now also waits for a checkpoint with a new head; a
+second review found it as strict. In 2 of about 410 further runs it failed early. The one whose output was
+kept had a log without a checkpoint that has the region's own head, which `backup check` rightly refuses.
+The test now waits for one before it stops the region.

@@ -225,3 +225,24 @@ That machine is overloaded, and misses the ratio with every build: 4.3, 5.4 and 
 The first row has the short run's accounts and backlog. The full runs end before the rejoin steps.
 
 Not measured: 2-core machines, an MTU of 1,500, a backlog outside the page cache, and 21 replicas on one machine.
+
+### One machine, with a cold backlog
+
+The full reference on 32 cores, with new seeds. The first two rows alternated on one machine. The third
+and the fourth each had another machine, and evicted the backlog before the heal.
+
+| Build | Backlog | Drain, s | Baseline p99, ms | Drain p99, ms | Ratio |
+|---|---|---|---|---|---|
+| 0.1.0 | Cached | 30.9, 27.2, 28.1 | 3.9-4.0 | 6.3-6.9 | 1.78, 1.62, 1.61 |
+| 0.2 before credit and the one loop | Cached | 23.3, 29.5, 24.8 | 4.2-4.8 | 6.5-6.9 | 1.52, 1.57, 1.56 |
+| Credit and the one loop | Evicted | 35.7, 35.3, 33.4 | 4.2, 38.7, 5.6 | 12.1-12.3 | 2.99, invalid, 2.19 |
+| The same, with the two old loops again | Evicted | 41.9 | 4.1 | 47.5 | 11.6 |
+
+The second row's baseline is about 12% slower than the first's, and its second run had a ratio of 4.2
+during the outage; neither is explained.
+
+The first guess about the third row was the new loop, whose bursts are four times as long. The fourth
+row, one run, refutes that as the whole cause, so the loop stays. In that run every replica read 32 to 38
+bytes per delivery from the device. **The probable cause, not traced, is the outbox: a release reads its
+parcel on the executor, which a cold read blocks.** The next step is to read parcels ahead on another
+thread, and to measure that alone. No run has the new loop with a cached backlog on this layout.

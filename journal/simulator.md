@@ -67,3 +67,9 @@ The two exemptions above are gone: a write over a dead link is excused only if t
 | 100000..110000, before the last two fixes | 4, listed above | 423 ms | 499 s |
 | 200000..210000, after all fixes | 0 | 380 ms | 318 s |
 | 610000..612000, with the limits and without the exemptions | 0 | 392 ms | 78 s on 10 threads |
+| 9100000..9103000, release 0.2 with upgrades, clock steps and restores | 1 | 1,171 ms | 439 s on 8 threads, on a busy machine |
+
+That failure, seed 9101906, is the simulator's client and not the ledger. Its region ends with one member
+and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
+takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
+client is unchanged, so the seed still fails.
