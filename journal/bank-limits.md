@@ -136,3 +136,14 @@ in flight. Both cost in proportion to the bytes that the bank sends.
 
 On the shared machine, three runs of each abuse had no error and medians of at most 1.34, but baselines of
 10 to 55 ms, and one run of rejections had a ratio of 3.11. There, a run without any abuse had 2.35.
+
+## The check on a machine of its own
+
+[back-pressure.md](../docs/back-pressure.md#measured-isolation) has the three runs. Their virtual CPUs waited
+for the host for 0.6, 253 and 172 s in total, so the first is the most reliable. One earlier run, before the
+last fixes elsewhere, had no error and ratios of at most 1.59, with a peak RSS of 455 MiB.
+
+Idle connections pass by their median of 1.59, but not with confidence: the connection p99 was 34 to 37 ms
+in three of those four runs, against 14 to 15 ms without abuse on an uncontended host. The untested guess is
+that a connection waits in the listen backlog behind the abuser's 1,100, which arrive together at the start
+and again after the handshake timeout.
