@@ -1,13 +1,14 @@
-//! Decides a member's own [`Trust`].
+//! Decides a member's own [`RecoveryState`].
 //!
-//! At its start, a member inherits the trust in its [`Marker`] if its disk holds all that the
-//! marker records. Otherwise it is unproven until it durably holds a committed *rejoin entry* that
-//! names its incarnation. That entry is newer than anything the member has forgotten, and a quorum
-//! holds it. So the member again has every entry that a forgotten acknowledgement can commit, and
-//! a candidate that holds a forgotten vote fails that quorum's log comparison.
+//! At its start, a member inherits the recovery state in its [`Watermark`] if its disk holds all
+//! that the watermark records. Otherwise it is recovering until it durably holds a committed
+//! *rejoin entry* that names its incarnation. That entry is newer than anything the member has
+//! forgotten, and a quorum holds it. So the member again has every entry that a forgotten
+//! acknowledgement can commit, and a candidate that holds a forgotten vote fails that quorum's log
+//! comparison.
 //!
 //! A member that is behind does not advance its stored commit index until it has rejoined. So a
-//! replacement disk has rejoined exactly if that index is above 0, even once the marker is lost.
+//! replacement disk has rejoined exactly if that index is above 0, even once the watermark is lost.
 
 use std::{fmt, io};
 
@@ -16,11 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Position;
 use crate::{
-    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RejoinConfig, Tally,
-    Trust,
+    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RecoveryState,
+    RejoinConfig, Tally,
 };
 
-const MARKER_VERSION: u8 = 1;
+const WATERMARK_VERSION: u8 = 1;
 
 /// First byte of the context of a rejoin entry. Records of a member and an incarnation follow.
 const REJOIN_ENTRY_VERSION: u8 = 1;
@@ -29,18 +30,19 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
+/// from a backup. It needs no sync. For a watermark of an earlier group, see
+/// [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Marker {
+pub struct Watermark {
     version: u8,
-    trust: Trust,
+    recovery_state: RecoveryState,
     term: u64,
     vote: Option<u8>,
     last: Position,
 }
 
-impl Marker {
-    /// Returns whether the disk holds the vote and the entries that the marker records.
+impl Watermark {
+    /// Returns whether the disk holds the vote and the entries that the watermark records.
     fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
         let HardState { term, vote, .. } = recovered.hard_state;
         let has_vote =
@@ -52,7 +54,7 @@ impl Marker {
     }
 }
 
-/// What an unproven member waits for.
+/// What a recovering member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
     /// There is no leader, and the reachable members are not a quorum.
@@ -62,8 +64,8 @@ pub enum RejoinWait {
         /// How many more members must start, or be attested.
         missing_count: u8,
     },
-    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
-    /// voters.
+    /// The reachable members are a quorum but not a recovered one, and wait a limited time for
+    /// these voters.
     Voters(MemberMask),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
@@ -88,7 +90,7 @@ impl fmt::Display for RejoinWait {
                 formatter,
                 "waiting for {missing_count} more member(s) to start or be attested; reachable: \
                  {} proven, {} unverified, {} behind",
-                reachable.proven_count, reachable.unverified_count, reachable.behind_count
+                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
             ),
             Self::Voters(voters) => write!(
                 formatter,
@@ -123,26 +125,26 @@ fn encode_record(member: u8, incarnation: u64) -> [u8; 9] {
 pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
-    trust: Trust,
+    recovery_state: RecoveryState,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
-    emitted_marker: Option<Marker>,
+    emitted_watermark: Option<Watermark>,
 }
 
 impl Rejoin {
     pub fn new(config: &Config, recovered: &Recovered, log: &impl LogSource) -> io::Result<Self> {
-        let (incarnation, trust) = match &config.rejoin {
+        let (incarnation, recovery_state) = match &config.rejoin {
             Some(rejoin) => (rejoin.incarnation, assess_disk(rejoin, recovered, log)?),
-            None => (config.seed, Trust::Proven),
+            None => (config.seed, RecoveryState::Recovered),
         };
         Ok(Self {
             member: config.member,
             incarnation,
-            trust,
+            recovery_state,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
-            emitted_marker: None,
+            emitted_watermark: None,
         })
     }
 
@@ -150,30 +152,30 @@ impl Rejoin {
         self.incarnation
     }
 
-    pub fn get_trust(&self) -> Trust {
-        self.trust
+    pub fn get_recovery_state(&self) -> RecoveryState {
+        self.recovery_state
     }
 
-    pub fn get_identity(&self) -> (u64, Trust) {
-        (self.incarnation, self.trust)
+    pub fn get_identity(&self) -> (u64, RecoveryState) {
+        (self.incarnation, self.recovery_state)
     }
 
-    pub fn is_proven(&self) -> bool {
-        self.trust == Trust::Proven
+    pub fn is_recovered(&self) -> bool {
+        self.recovery_state == RecoveryState::Recovered
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
         self.entry_index
     }
 
-    pub fn mark_proven(&mut self) {
-        self.trust = Trust::Proven;
+    pub fn mark_recovered(&mut self) {
+        self.recovery_state = RecoveryState::Recovered;
         self.entry_index = None;
     }
 
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.
     pub fn scan_entries(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first().filter(|_| !self.is_proven()) else { return };
+        let Some(first) = entries.first().filter(|_| !self.is_recovered()) else { return };
         let record = encode_record(self.member, self.incarnation);
         let is_admission = |entry: &&Entry| match entry.context.split_first() {
             Some((&REJOIN_ENTRY_VERSION, records)) => records.as_chunks().0.contains(&record),
@@ -188,11 +190,18 @@ impl Rejoin {
         self.entry_index.is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the marker of the given durable state, if it differs from the previous one.
-    pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
+    /// Returns the watermark of the given durable state, if it differs from the previous one.
+    pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
         let HardState { term, vote, .. } = hard_state;
-        let marker = Marker { version: MARKER_VERSION, trust: self.trust, term, vote, last };
-        (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
+        let watermark = Watermark {
+            version: WATERMARK_VERSION,
+            recovery_state: self.recovery_state,
+            term,
+            vote,
+            last,
+        };
+        (self.is_enabled && self.emitted_watermark.replace(watermark) != Some(watermark))
+            .then_some(watermark)
     }
 }
 
@@ -200,18 +209,18 @@ fn assess_disk(
     config: &RejoinConfig,
     recovered: &Recovered,
     log: &impl LogSource,
-) -> io::Result<Trust> {
+) -> io::Result<RecoveryState> {
     let is_behind = match config.disk {
         DiskOrigin::Existing => false,
         DiskOrigin::Replaced => recovered.hard_state.commit_index == 0,
         DiskOrigin::RolledBack | DiskOrigin::Reformatted => true,
     };
     if is_behind {
-        return Ok(Trust::Behind);
+        return Ok(RecoveryState::DataLost);
     }
-    Ok(match config.marker.filter(|marker| marker.version == MARKER_VERSION) {
-        None => Trust::Unverified,
-        Some(marker) if marker.is_covered(recovered, log)? => marker.trust,
-        Some(_) => Trust::Behind,
+    Ok(match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
+        None => RecoveryState::Unverified,
+        Some(watermark) if watermark.is_covered(recovered, log)? => watermark.recovery_state,
+        Some(_) => RecoveryState::DataLost,
     })
 }

@@ -72,7 +72,7 @@ struct Charge {
 struct Usage {
     cpu_time: Duration,
     /// Whether the request has a reply other than a 4xx.
-    is_answered: bool,
+    has_response: bool,
     allowance: Duration,
 }
 
@@ -139,9 +139,11 @@ impl Meter {
         let mut handler = pin!(METER.scope(self.clone(), handler));
         loop {
             let permit = self.0.budget.threads.acquire().await.expect("it is never closed");
-            let poll = poll_fn(|it| Poll::Ready(self.measure_work(|| handler.as_mut().poll(it))));
+            let poll = poll_fn(|context| {
+                Poll::Ready(self.measure_work(|| handler.as_mut().poll(context)))
+            });
             if let Poll::Ready(response) = poll.await {
-                self.0.usage.lock().is_answered = !response.status().is_client_error();
+                self.0.usage.lock().has_response = !response.status().is_client_error();
                 return response;
             }
             drop(permit);
@@ -152,9 +154,9 @@ impl Meter {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Usage { cpu_time, is_answered, allowance } = *self.usage.get_mut();
+        let Usage { cpu_time, has_response, allowance } = *self.usage.get_mut();
         let mut cost = cpu_time.saturating_sub(allowance);
-        if !is_answered {
+        if !has_response {
             cost += (cost * PENALTY_FACTOR).min(MAX_PENALTY);
         }
         let payoff_time = &mut *self.budget.payoff_time.lock();
@@ -171,7 +173,7 @@ fn wait_for_wake_up() -> impl Future<Output = ()> {
     })
 }
 
-fn read_thread_cpu_time() -> Duration {
+pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
@@ -203,7 +205,7 @@ mod tests {
 
     async fn add_debt(budgets: &CpuBudgets, cpu_time: Duration) {
         let meter = budgets.start_request(BANK, 0).await;
-        *meter.0.usage.lock() = Usage { cpu_time, is_answered: true, ..Usage::default() };
+        *meter.0.usage.lock() = Usage { cpu_time, has_response: true, ..Usage::default() };
     }
 
     #[tokio::test(start_paused = true)]
@@ -225,7 +227,7 @@ mod tests {
                 let Some(status) = status else { return std::future::pending().await };
                 status.into_response()
             });
-            assert_eq!(handler.now_or_never().map(|it| it.status()), status);
+            assert_eq!(handler.now_or_never().map(|response| response.status()), status);
             let debt = get_debt(&budgets);
             assert!((expected_debt..=expected_debt * 10).contains(&debt), "{status:?}: {debt:?}");
         }

@@ -1,45 +1,44 @@
-//! A token bucket for a holder's large writes.
+//! The pace of a mirror replica's large writes.
+
+use zledger_flow_control::TokenBucket;
 
 use crate::chunk::Chunk;
 
-const INITIAL_BYTES_PER_MS: i64 = 25_000;
+const INITIAL_BYTES_PER_SECOND: u64 = 25_000_000;
 /// The bucket holds a little more than the time between two steps. Every log on the device waits
 /// for a burst.
-const MAX_BURST_MS: i64 = 16;
+const MAX_BURST_MS: u64 = 16;
 /// An account costs at least this much, which limits CPU use when accounts compress well.
 const MIN_ACCOUNT_BYTES: usize = 3;
 
 /// Admits work while the balance is positive. The work may overdraw it.
 pub struct Pacer {
-    bytes_per_ms: i64,
-    balance_bytes: i64,
-    refilled_at_ms: u64,
+    bytes_per_second: u64,
+    bytes: TokenBucket,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        Self { bytes_per_ms: INITIAL_BYTES_PER_MS, balance_bytes: 0, refilled_at_ms: 0 }
+        Self { bytes_per_second: INITIAL_BYTES_PER_SECOND, bytes: TokenBucket::default() }
     }
 }
 
 impl Pacer {
     pub fn set_rate(&mut self, bytes_per_second: u64) {
-        self.bytes_per_ms = bytes_per_second.div_ceil(1000).min(u32::MAX.into()) as i64;
+        self.bytes_per_second = bytes_per_second;
     }
 
     pub fn refill(&mut self, now_ms: u64) {
-        let elapsed_ms = now_ms.saturating_sub(self.refilled_at_ms).min(1000) as i64;
-        self.balance_bytes = (self.balance_bytes + elapsed_ms * self.bytes_per_ms)
-            .min(MAX_BURST_MS * self.bytes_per_ms);
-        self.refilled_at_ms = now_ms;
+        let capacity = self.bytes_per_second.div_ceil(1000) * MAX_BURST_MS;
+        self.bytes.refill(now_ms * 1000, self.bytes_per_second, capacity);
     }
 
     pub fn has_budget(&self) -> bool {
-        self.balance_bytes > 0
+        self.bytes.count_tokens() > 0
     }
 
     pub fn charge(&mut self, written: &Chunk) {
         let cost = written.get_byte_count().max(written.get_account_count() * MIN_ACCOUNT_BYTES);
-        self.balance_bytes -= cost as i64;
+        self.bytes.charge(cost as u64);
     }
 }
