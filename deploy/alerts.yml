@@ -1,4 +1,4 @@
-# Prometheus rules for zledger. docs/operators/runbook.md has an entry for each alert.
+# Prometheus rules for zledger. docs/runbook.md has an entry for each alert.
 # A `page` needs a person now; a `ticket` can wait.
 groups:
   - name: zledger
@@ -14,39 +14,21 @@ groups:
       - record: link:zledger_link_mode:max
         expr: |
           max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
-      # Cancelled holds are final, but stay in the outbox. Release 0.1.0 has no metric of them.
       - record: link:zledger_link_buffered_transfers:max
         expr: |
           max by (region, peer) (
-            (zledger_link_buffered_transfers + zledger_link_cancelled_transfers or zledger_link_buffered_transfers)
-            and on (region, replica) zledger_leader == 1
+            zledger_link_buffered_transfers and on (region, replica) zledger_leader == 1
           )
-      # It is infinite while a backlog that reconciles or takes a detour does not shrink.
+      # It is infinite while a reconciling backlog does not shrink.
       - record: link:zledger_drain_remaining_seconds:deriv2m
         expr: |
           link:zledger_link_buffered_transfers:max
           / clamp_min(-deriv(link:zledger_link_buffered_transfers:max[2m]), 0)
-          and on (region, peer) (
-            link:zledger_link_mode:max{mode="reconciling"} == 1
-            or zledger_link_oldest_held_age_seconds > 5
-            and on (region, replica, peer) zledger_link_route{route="detour"} == 1
-          )
+          and on (region, peer) link:zledger_link_mode:max{mode="reconciling"} == 1
       - record: replica:zledger_disk_remaining_seconds:deriv30m
         expr: zledger_disk_headroom_bytes / (-deriv(zledger_disk_headroom_bytes[30m]) > 0)
 
-      # `zledger backup follow --metrics-file` writes this series. A region that never had it does
-      # not alert, and one that loses it alerts for a day.
-      - alert: ZledgerBackupLag
-        expr: >-
-          time() - max by (region) (last_over_time(zledger_backup_complete_until_seconds[1d])) > 60
-        for: 1m
-        labels: { severity: page }
-        annotations:
-          summary: >-
-            The backup of {{ $labels.region }} lacks the last {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgerbackuplag
-
-      # The other alerts are generated from crates/console/src/conditions.
+      # The alerts are generated from crates/console/src/conditions.
 
       - alert: ZledgerQuorumLost
         expr: >-
@@ -56,7 +38,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} has no quorum of ready replicas, and refuses writes
-          runbook: docs/operators/runbook.md#zledgerquorumlost
+          runbook: docs/runbook.md#zledgerquorumlost
 
       - alert: ZledgerQuorumMarginZero
         expr: >-
@@ -66,7 +48,7 @@ groups:
         annotations:
           summary: >-
             One more failure stops the writes of {{ $labels.region }}
-          runbook: docs/operators/runbook.md#zledgerquorummarginzero
+          runbook: docs/runbook.md#zledgerquorummarginzero
 
       - alert: ZledgerReplicaDown
         expr: >-
@@ -76,7 +58,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} is unreachable or not ready
-          runbook: docs/operators/runbook.md#zledgerreplicadown
+          runbook: docs/runbook.md#zledgerreplicadown
 
       - alert: ZledgerReplicaLag
         expr: >-
@@ -86,7 +68,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgerreplicalag
+          runbook: docs/runbook.md#zledgerreplicalag
 
       - alert: ZledgerUpgradeIncomplete
         expr: >-
@@ -96,7 +78,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} is still at protocol version {{ $value }}
-          runbook: docs/operators/runbook.md#zledgerupgradeincomplete
+          runbook: docs/runbook.md#zledgerupgradeincomplete
 
       - alert: ZledgerLinkAutonomous
         expr: >-
@@ -106,7 +88,7 @@ groups:
         annotations:
           summary: >-
             The link from {{ $labels.region }} to {{ $labels.peer }} failed{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.peer $labels.region | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.region $labels.peer | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}. Local settlement continues, and the ledger needs no action
-          runbook: docs/operators/runbook.md#zledgerlinkautonomous
+          runbook: docs/runbook.md#zledgerlinkautonomous
 
       - alert: ZledgerBacklogCount
         expr: >-
@@ -116,7 +98,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
-          runbook: docs/operators/runbook.md#zledgerbacklogcount
+          runbook: docs/runbook.md#zledgerbacklogcount
 
       - alert: ZledgerBacklogValue
         expr: >-
@@ -126,7 +108,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} holds {{ printf "%.0f" $value }} {{ $labels.currency }} for {{ $labels.peer }}
-          runbook: docs/operators/runbook.md#zledgerbacklogvalue
+          runbook: docs/runbook.md#zledgerbacklogvalue
 
       - alert: ZledgerBacklogAge
         expr: >-
@@ -136,7 +118,7 @@ groups:
         annotations:
           summary: >-
             A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgerbacklogage
+          runbook: docs/runbook.md#zledgerbacklogage
 
       - alert: ZledgerDrainSlow
         expr: >-
@@ -146,7 +128,7 @@ groups:
         annotations:
           summary: >-
             The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 minutes to drain
-          runbook: docs/operators/runbook.md#zledgerdrainslow
+          runbook: docs/runbook.md#zledgerdrainslow
 
       - alert: ZledgerDrainLimited
         expr: >-
@@ -156,7 +138,7 @@ groups:
         annotations:
           summary: >-
             An operator has limited the transfers from {{ $labels.peer }} to {{ $labels.region }} to {{ $value }} a second
-          runbook: docs/operators/runbook.md#zledgerdrainlimited
+          runbook: docs/runbook.md#zledgerdrainlimited
 
       - alert: ZledgerCheckpointStale
         expr: >-
@@ -166,7 +148,7 @@ groups:
         annotations:
           summary: >-
             {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
-          runbook: docs/operators/runbook.md#zledgercheckpointstale
+          runbook: docs/runbook.md#zledgercheckpointstale
 
       - alert: ZledgerDiskLow
         expr: >-
@@ -176,7 +158,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} is low on disk space, and refuses new cross-region transfers
-          runbook: docs/operators/runbook.md#zledgerdisklow
+          runbook: docs/runbook.md#zledgerdisklow
 
       - alert: ZledgerDiskHeadroom
         expr: >-
@@ -186,7 +168,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} has {{ $value | humanize1024 }}B of disk headroom
-          runbook: docs/operators/runbook.md#zledgerdiskheadroom
+          runbook: docs/runbook.md#zledgerdiskheadroom
 
       - alert: ZledgerDiskFilling
         expr: >-
@@ -196,7 +178,7 @@ groups:
         annotations:
           summary: >-
             The disk of replica {{ $labels.replica }} of {{ $labels.region }} reaches its limit in {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgerdiskfilling
+          runbook: docs/runbook.md#zledgerdiskfilling
 
       - alert: ZledgerStorageDamage
         expr: >-
@@ -206,17 +188,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
-          runbook: docs/operators/runbook.md#zledgerstoragedamage
-
-      - alert: ZledgerArchiveProblem
-        expr: >-
-          zledger_archive_problems > 0
-        for: 5m
-        labels: { severity: ticket }
-        annotations:
-          summary: >-
-            Replica {{ $labels.replica }} of {{ $labels.region }} cannot use its archive
-          runbook: docs/operators/runbook.md#zledgerarchiveproblem
+          runbook: docs/runbook.md#zledgerstoragedamage
 
       - alert: ZledgerCertificateExpiring
         expr: >-
@@ -226,7 +198,7 @@ groups:
         annotations:
           summary: >-
             The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgercertificateexpiring
+          runbook: docs/runbook.md#zledgercertificateexpiring
 
       - alert: ZledgerCredentialExpiring
         expr: >-
@@ -236,7 +208,7 @@ groups:
         annotations:
           summary: >-
             A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
-          runbook: docs/operators/runbook.md#zledgercredentialexpiring
+          runbook: docs/runbook.md#zledgercredentialexpiring
 
       - alert: ZledgerListingNotEnforced
         expr: >-
@@ -246,7 +218,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} accepts credentials and replicas that its chain does not list
-          runbook: docs/operators/runbook.md#zledgerlistingnotenforced
+          runbook: docs/runbook.md#zledgerlistingnotenforced
 
       - alert: ZledgerMemoryLow
         expr: >-
@@ -256,7 +228,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} is low on memory, and refuses the heaviest writers
-          runbook: docs/operators/runbook.md#zledgermemorylow
+          runbook: docs/runbook.md#zledgermemorylow
 
       - alert: ZledgerBankNearLimit
         expr: >-
@@ -266,7 +238,7 @@ groups:
         annotations:
           summary: >-
             In {{ $labels.region }}, {{ $value }} bank(s) have used at least 80% of {{ $labels.limit }}
-          runbook: docs/operators/runbook.md#zledgerbanknearlimit
+          runbook: docs/runbook.md#zledgerbanknearlimit
 
       - alert: ZledgerClockSkewed
         expr: >-
@@ -276,7 +248,7 @@ groups:
         annotations:
           summary: >-
             The clock of replica {{ $labels.replica }} of {{ $labels.region }} is {{ $value | humanizeDuration }} from its region's
-          runbook: docs/operators/runbook.md#zledgerclockskewed
+          runbook: docs/runbook.md#zledgerclockskewed
 
       - alert: ZledgerLedgerTimePaused
         expr: >-
@@ -286,7 +258,7 @@ groups:
         annotations:
           summary: >-
             No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
-          runbook: docs/operators/runbook.md#zledgerledgertimepaused
+          runbook: docs/runbook.md#zledgerledgertimepaused
 
       - alert: ZledgerRegionClocksSkewed
         expr: >-
@@ -296,7 +268,7 @@ groups:
         annotations:
           summary: >-
             Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from those of the other regions
-          runbook: docs/operators/runbook.md#zledgerregionclocksskewed
+          runbook: docs/runbook.md#zledgerregionclocksskewed
 
       - alert: ZledgerTimeDiffersFromObserver
         expr: >-
@@ -306,7 +278,7 @@ groups:
         annotations:
           summary: >-
             The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that of Prometheus
-          runbook: docs/operators/runbook.md#zledgertimediffersfromobserver
+          runbook: docs/runbook.md#zledgertimediffersfromobserver
 
       - alert: ZledgerLedgerTimeAhead
         expr: >-
@@ -316,7 +288,7 @@ groups:
         annotations:
           summary: >-
             The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} ahead of its clocks
-          runbook: docs/operators/runbook.md#zledgerledgertimeahead
+          runbook: docs/runbook.md#zledgerledgertimeahead
 
       - alert: ZledgerTamperAlarm
         expr: >-
@@ -326,14 +298,4 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} reports a fork, a rollback or a quarantined replica
-          runbook: docs/operators/runbook.md#zledgertamperalarm
-
-      - alert: ZledgerShortfall
-        expr: >-
-          max by (region) (zledger_shortfalls and on (region, replica) zledger_leader == 1) > 0
-        for: 0s
-        labels: { severity: ticket }
-        annotations:
-          summary: >-
-            {{ $labels.region }} has {{ $value }} shortfall(s) from a readmission
-          runbook: docs/operators/runbook.md#zledgershortfall
+          runbook: docs/runbook.md#zledgertamperalarm

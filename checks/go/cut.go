@@ -2,7 +2,6 @@ package verifier
 
 import (
 	"fmt"
-	"math"
 	"math/big"
 )
 
@@ -25,7 +24,7 @@ func (c cut) verifyBalance() error {
 	for peer := range c {
 		stoppedCount := 0
 		for owner := range c {
-			if c.getChannel(region(owner), region(peer)).isStopped() {
+			if c.getChannel(region(owner), region(peer)).IsStopped {
 				stoppedCount++
 			}
 		}
@@ -78,11 +77,6 @@ func (h head) hasCorrectHeld() bool {
 		difference.subtract(code, new(big.Int).SetUint64(regional.Held))
 	}
 	for _, out := range h.Channels {
-		for code, cancelled := range out.getCancelled() {
-			if !out.Flows[code].Refunded.isAtLeast(cancelled) {
-				return false
-			}
-		}
 		for code, own := range out.Flows {
 			if !own.Sent.isAtLeast(own.Released, own.Refunded) {
 				return false
@@ -99,7 +93,7 @@ func isConsistent(out, in channel) bool {
 		for code := range side.Flows {
 			outgoing, incoming := out.Flows[code], in.Flows[code]
 			if !incoming.Credited.isAtLeast(outgoing.Released) ||
-				!incoming.Refused.add(out.getCancelled()[code]).isAtLeast(outgoing.Refunded) ||
+				!incoming.Refused.isAtLeast(outgoing.Refunded) ||
 				!outgoing.Sent.isAtLeast(incoming.Credited, outgoing.Refunded) {
 				return false
 			}
@@ -119,14 +113,6 @@ func (t tally) isAtLeast(parts ...tally) bool {
 		rest.Sub(rest, part.getAmount())
 	}
 	return rest.Sign() >= 0
-}
-
-func (t tally) add(other tally) tally {
-	count := t.Count + other.Count
-	if count < t.Count {
-		count = math.MaxUint64
-	}
-	return tally{count, uint128{new(big.Int).Add(t.getAmount(), other.getAmount())}}
 }
 
 // getAmount returns 0 for the tally of an absent map entry.

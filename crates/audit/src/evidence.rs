@@ -9,28 +9,23 @@ use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Alarm, AlarmKind, AuditTree, Genesis, Hash, HeaderProof, PrefixProof, ProtocolVersion, Receipt,
-    RegionId, SignedTreeHead, TreeHead,
+    RegionId, SignedStatement, TreeHead,
 };
 
 use crate::members::{add_member_sets, encode_member_sets};
 use crate::readable::{check_field, decode_evidence, encode_base64, get_region_name};
-use crate::{AuditError, Challenge, FindingKind, SignedCommitment};
+use crate::{AuditError, Challenge, FindingKind, Witness};
 
 /// A self-contained proof that a region is at fault.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants' documentation describes the fields")]
 pub enum Evidence {
-    /// `statement` answers a `challenge` that is bound to `commitment`, and yet has fewer leaves.
-    Rollback { commitment: SignedCommitment, challenge: Challenge, statement: SignedTreeHead },
-    /// The statement's `tree` has a `prefix` of the signed commitment's size with another root.
-    Fork {
-        tree: AuditTree,
-        commitment: SignedCommitment,
-        statement: SignedTreeHead,
-        prefix: PrefixProof,
-    },
+    /// `statement` answers a `challenge` that is bound to `witness`, and yet has fewer leaves.
+    Rollback { witness: Witness, challenge: Challenge, statement: SignedStatement },
+    /// The statement's `tree` has a `prefix` of the witness's size with another root.
+    Fork { tree: AuditTree, witness: Witness, statement: SignedStatement, prefix: PrefixProof },
     /// The statement's tree has another `header` at the receipt's height.
-    ContradictedReceipt { receipt: Receipt, statement: SignedTreeHead, header: HeaderProof },
+    ContradictedReceipt { receipt: Receipt, statement: SignedStatement, header: HeaderProof },
     /// Certified heads contradict each other or themselves, as when a peer raises an alarm.
     Alarm(Alarm),
 }
@@ -40,11 +35,9 @@ impl Format for Evidence {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Rollback { commitment, .. } | Self::Fork { commitment, .. } => {
-                commitment.get_version()
-            }
+            Self::Rollback { witness, .. } | Self::Fork { witness, .. } => witness.get_version(),
             Self::ContradictedReceipt { receipt, .. } => receipt.get_version(),
-            Self::Alarm(alarm) => alarm.get_version(),
+            Self::Alarm(_) => ProtocolVersion::V1,
         }
     }
 }
@@ -114,12 +107,9 @@ impl Evidence {
     /// Checks every signature and proof against the trust root, and that they show a fault.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
         let signed_parts = self.list_signed_parts();
-        signed_parts.iter().try_for_each(|commitment| commitment.verify(genesis))?;
+        signed_parts.iter().try_for_each(|witness| witness.verify(genesis))?;
         let (region, kind, detail) = self.find_fault(genesis)?;
-        let other_region = signed_parts
-            .iter()
-            .map(SignedCommitment::get_region)
-            .find(|region_id| *region_id != region);
+        let other_region = signed_parts.iter().map(Witness::get_region).find(|it| *it != region);
         let is_global = matches!(self, Self::Fork { tree: AuditTree::Checkpoints, .. });
         require(is_global || other_region.is_none(), "the signers are of different regions")?;
         let get_name = |region| get_region_name(genesis, region).to_owned();
@@ -131,14 +121,13 @@ impl Evidence {
         })
     }
 
-    fn list_signed_parts(&self) -> Vec<SignedCommitment> {
+    fn list_signed_parts(&self) -> Vec<Witness> {
         match self.clone() {
-            Self::Rollback { commitment, statement, .. }
-            | Self::Fork { commitment, statement, .. } => {
-                vec![commitment, SignedCommitment::Statement(statement)]
+            Self::Rollback { witness, statement, .. } | Self::Fork { witness, statement, .. } => {
+                vec![witness, Witness::Statement(statement)]
             }
             Self::ContradictedReceipt { receipt, statement, .. } => {
-                vec![SignedCommitment::Receipt(receipt), SignedCommitment::Statement(statement)]
+                vec![Witness::Receipt(receipt), Witness::Statement(statement)]
             }
             // `Alarm::verify` checks its heads, whose keys may be retired.
             Self::Alarm(_) => Vec::new(),
@@ -147,11 +136,11 @@ impl Evidence {
 
     fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
         match self {
-            Self::Rollback { commitment, challenge, statement } => {
-                verify_rollback(commitment, challenge, statement)
+            Self::Rollback { witness, challenge, statement } => {
+                verify_rollback(witness, challenge, statement)
             }
-            Self::Fork { tree, commitment, statement, prefix } => {
-                verify_fork(*tree, commitment, statement, prefix)
+            Self::Fork { tree, witness, statement, prefix } => {
+                verify_fork(*tree, witness, statement, prefix)
             }
             Self::ContradictedReceipt { receipt, statement, header } => {
                 verify_contradiction(receipt, statement, header)
@@ -168,12 +157,11 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
         AlarmKind::Rollback => FindingKind::Rollback,
         AlarmKind::InvalidHead => FindingKind::InvalidHead,
     };
-    let heights: Vec<_> =
-        alarm.evidence.iter().map(|certified| certified.head.height().to_string()).collect();
+    let heights: Vec<_> = alarm.evidence.iter().map(|it| it.head.height().to_string()).collect();
     let detail = match &heights[..] {
         [] => "a majority endorsed two different successors of one member set".to_owned(),
         [height] => format!(
-            "the certified head at height {height} does not balance, or has an invalid channel batch"
+            "the certified head at height {height} does not balance, or has an invalid parcel"
         ),
         _ => format!(
             "the certified heads at heights {} cannot be on one chain",
@@ -184,17 +172,17 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
 }
 
 fn verify_rollback(
-    commitment: &SignedCommitment,
+    witness: &Witness,
     challenge: &Challenge,
-    SignedTreeHead { statement, signature }: &SignedTreeHead,
+    SignedStatement { statement, signature }: &SignedStatement,
 ) -> Result<ProvenFault, AuditError> {
     let is_later = statement.nonce == challenge.compute_hash()
-        && challenge.commitments.contains(&commitment.compute_hash());
+        && challenge.witnesses.contains(&witness.compute_hash());
     require(is_later, "the nonce does not show that the statement is later than the witness")?;
-    let tree = find_shorter_tree(commitment, |tree| statement.get_tree(tree).size)
+    let tree = find_shorter_tree(witness, |tree| statement.get_tree(tree).size)
         .ok_or(AuditError::NoFault("the statement covers the witness"))?;
-    let (leaf, subject) = (get_leaf_name(tree), commitment.describe());
-    let (expected, actual) = (commitment.get_min_size(tree), statement.get_tree(tree).size);
+    let (leaf, subject) = (get_leaf_name(tree), witness.describe());
+    let (expected, actual) = (witness.get_min_size(tree), statement.get_tree(tree).size);
     let detail = format!(
         "{subject} commits to {leaf} {expected}, but replica {} later signed that the last {leaf} \
          is {actual}",
@@ -203,23 +191,22 @@ fn verify_rollback(
     Ok((statement.region, FindingKind::Rollback, detail))
 }
 
-/// Returns a tree whose size, according to `get_size`, is too small to contain `commitment`.
+/// Returns a tree whose size, according to `get_size`, is too small to contain `witness`.
 pub(crate) fn find_shorter_tree(
-    commitment: &SignedCommitment,
+    witness: &Witness,
     get_size: impl Fn(AuditTree) -> u64,
 ) -> Option<AuditTree> {
     let mut trees = [AuditTree::Blocks, AuditTree::Checkpoints].into_iter();
-    trees.find(|&tree| get_size(tree) < commitment.get_min_size(tree))
+    trees.find(|&tree| get_size(tree) < witness.get_min_size(tree))
 }
 
 fn verify_fork(
     tree: AuditTree,
-    commitment: &SignedCommitment,
-    SignedTreeHead { statement, signature }: &SignedTreeHead,
+    witness: &Witness,
+    SignedStatement { statement, signature }: &SignedStatement,
     prefix: &PrefixProof,
 ) -> Result<ProvenFault, AuditError> {
-    let claimed =
-        commitment.get_tree(tree).ok_or(AuditError::NoFault("the witness has no tree"))?;
+    let claimed = witness.get_tree(tree).ok_or(AuditError::NoFault("the witness has no tree"))?;
     let actual = TreeHead { root: prefix.root, ..claimed };
     verify_consistency(&actual, &statement.get_tree(tree), &prefix.hashes)?;
     require(claimed.root != prefix.root, "the witness is a prefix of the statement")?;
@@ -227,7 +214,7 @@ fn verify_fork(
         "up to {} {}, {} has root {}, but the chain that replica {} signed has root {}",
         get_leaf_name(tree),
         claimed.size,
-        commitment.describe(),
+        witness.describe(),
         claimed.root,
         signature.replica,
         prefix.root
@@ -237,7 +224,7 @@ fn verify_fork(
 
 fn verify_contradiction(
     receipt: &Receipt,
-    SignedTreeHead { statement, signature }: &SignedTreeHead,
+    SignedStatement { statement, signature }: &SignedStatement,
     HeaderProof { header, path }: &HeaderProof,
 ) -> Result<ProvenFault, AuditError> {
     let height = receipt.header.height;
@@ -247,7 +234,7 @@ fn verify_contradiction(
     let detail = format!(
         "{} is in a block at height {height}, but the chain that replica {} signed has another \
          block there",
-        SignedCommitment::Receipt(receipt.clone()).describe(),
+        Witness::Receipt(receipt.clone()).describe(),
         signature.replica
     );
     Ok((statement.region, FindingKind::Fork, detail))

@@ -10,17 +10,14 @@ use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditTree, CertifiedHead, CertifiedStateRoot, Genesis, Hash, HeaderProof, PrefixProof, Receipt,
-    RegionId, SignatureError, SignedTreeHead, TreeHead,
+    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
+    SignatureError, SignedStatement, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
-use crate::export::verify_state_root;
 use crate::members::{add_member_sets, find_fork};
 use crate::readable::{decode_evidence, get_region_name};
-use crate::{
-    Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, SignedCommitment,
-};
+use crate::{Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness};
 
 /// One replica, or whichever replica of a region answers.
 #[derive(Clone)]
@@ -36,53 +33,46 @@ impl Remote {
         get_region_name(&self.genesis, self.region)
     }
 
-    /// Returns a new statement whose trees contain all of `commitments`, which are verified and of
+    /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
     /// this region.
-    pub async fn attest(
-        &self,
-        commitments: &[SignedCommitment],
-    ) -> Result<SignedTreeHead, Failure> {
-        let challenge = Challenge::new(commitments);
+    pub async fn attest(&self, witnesses: &[Witness]) -> Result<SignedStatement, Failure> {
+        let challenge = Challenge::new(witnesses);
         let statement = self.read_statement(challenge.compute_hash()).await?;
         let get_size = |tree| statement.statement.get_tree(tree).size;
-        if let Some(commitment) =
-            commitments.iter().find(|commitment| find_shorter_tree(commitment, get_size).is_some())
+        if let Some(witness) = witnesses.iter().find(|it| find_shorter_tree(it, get_size).is_some())
         {
-            return Err(self.create_evidence_failure(Evidence::Rollback {
-                commitment: commitment.clone(),
+            return Err(self.report_evidence(Evidence::Rollback {
+                witness: witness.clone(),
                 challenge,
                 statement,
             }));
         }
-        self.check_prefixes(AuditTree::Blocks, commitments, statement).await?;
-        self.check_prefixes(AuditTree::Checkpoints, commitments, statement).await?;
-        self.check_receipts(commitments, statement).await?;
+        self.check_prefixes(AuditTree::Blocks, witnesses, statement).await?;
+        self.check_prefixes(AuditTree::Checkpoints, witnesses, statement).await?;
+        self.check_receipts(witnesses, statement).await?;
         Ok(statement)
     }
 
-    /// Checks the `tree` of each signed commitment that is no larger than the statement's.
+    /// Checks the `tree` of each witness that is no larger than the statement's.
     pub async fn check_prefixes(
         &self,
         tree: AuditTree,
-        commitments: &[SignedCommitment],
-        statement: SignedTreeHead,
+        witnesses: &[Witness],
+        statement: SignedStatement,
     ) -> Result<(), Failure> {
         let whole = statement.statement.get_tree(tree);
-        let claims = commitments
-            .iter()
-            .filter_map(|commitment| Some((commitment, commitment.get_tree(tree)?)));
+        let claims = witnesses.iter().filter_map(|it| Some((it, it.get_tree(tree)?)));
         let is_provable = |claim: &TreeHead| (1..=whole.size).contains(&claim.size);
-        let claims: Vec<_> =
-            claims.filter(|(_, head)| is_provable(head) && *head != whole).collect();
+        let claims: Vec<_> = claims.filter(|(_, it)| is_provable(it) && *it != whole).collect();
         for claims in claims.chunks(MAX_PROOF_COUNT) {
             let sizes: Vec<_> = claims.iter().map(|(_, claim)| claim.size).collect();
             let prefixes = self.read_prefixes(tree, &sizes, whole).await?;
-            for (&(commitment, claim), prefix) in claims.iter().zip(prefixes) {
+            for (&(witness, claim), prefix) in claims.iter().zip(prefixes) {
                 if prefix.root != claim.root {
-                    let commitment = commitment.clone();
-                    return Err(self.create_evidence_failure(Evidence::Fork {
+                    let witness = witness.clone();
+                    return Err(self.report_evidence(Evidence::Fork {
                         tree,
-                        commitment,
+                        witness,
                         statement,
                         prefix,
                     }));
@@ -152,8 +142,8 @@ impl Remote {
             Err(cause) => cause,
         };
         let decoded = alarm.evidence.as_deref().and_then(|base64| decode_evidence(base64).ok());
-        if let Some(finding) = decoded
-            .and_then(|alarm| Finding::from_unproven_alarm(&self.genesis, self.region, &alarm))
+        if let Some(finding) =
+            decoded.and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
         {
             return finding;
         }
@@ -174,7 +164,7 @@ impl Remote {
         let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
         add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
             let reject = || self.reject_reply("a member set", &error);
-            find_fork(&error).map_or_else(reject, |evidence| self.create_evidence_failure(evidence))
+            find_fork(&error).map_or_else(reject, |evidence| self.report_evidence(evidence))
         })
     }
 
@@ -203,23 +193,6 @@ impl Remote {
         Ok(self.require_reply(reply)?.into())
     }
 
-    /// Returns the verified root of a state that the region retains.
-    pub async fn capture_state(&self) -> Result<CertifiedStateRoot, Failure> {
-        let reply = self.require_reply(self.client.capture_state(self.get_region_name()).await)?;
-        let subject = "the state root";
-        let certified = CertifiedStateRoot::decode_canonical(&reply)
-            .map_err(|cause| self.reject_reply(subject, cause))?;
-        self.verify_signed(subject, |genesis| verify_state_root(genesis, self.region, &certified))
-            .await?;
-        Ok(certified)
-    }
-
-    /// Returns an encoded page of a retained state, which is not verified.
-    pub async fn read_state_page(&self, height: u64, index: u64) -> Result<Vec<u8>, Failure> {
-        let reply = self.client.get_state_page(self.get_region_name(), height, index).await;
-        Ok(self.require_reply(reply)?.into())
-    }
-
     /// Returns the finding that `subject`, a part of a reply, is invalid.
     pub fn reject_reply(&self, subject: impl Display, cause: impl Display) -> Failure {
         self.describe_invalid_reply(subject, cause).into()
@@ -234,10 +207,10 @@ impl Remote {
         self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
     }
 
-    async fn read_statement(&self, nonce: Hash) -> Result<SignedTreeHead, Failure> {
+    async fn read_statement(&self, nonce: Hash) -> Result<SignedStatement, Failure> {
         let reply = self.client.get_statement(self.get_region_name(), &nonce.to_string()).await;
         let subject = "the statement";
-        let signed: SignedTreeHead =
+        let signed: SignedStatement =
             self.decode_value(subject, &self.require_reply(reply)?.statement)?;
         self.verify_signed(subject, |genesis| signed.verify(genesis)).await?;
         if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
@@ -248,11 +221,11 @@ impl Remote {
 
     async fn check_receipts(
         &self,
-        commitments: &[SignedCommitment],
-        statement: SignedTreeHead,
+        witnesses: &[Witness],
+        statement: SignedStatement,
     ) -> Result<(), Failure> {
-        let receipts = commitments.iter().filter_map(|commitment| match commitment {
-            SignedCommitment::Receipt(receipt) => Some(receipt),
+        let receipts = witnesses.iter().filter_map(|witness| match witness {
+            Witness::Receipt(receipt) => Some(receipt),
             _ => None,
         });
         for receipts in receipts.collect::<Vec<&Receipt>>().chunks(MAX_PROOF_COUNT) {
@@ -261,7 +234,7 @@ impl Remote {
             for (&receipt, header) in receipts.iter().zip(headers) {
                 if header.header != receipt.header {
                     let receipt = receipt.clone();
-                    return Err(self.create_evidence_failure(Evidence::ContradictedReceipt {
+                    return Err(self.report_evidence(Evidence::ContradictedReceipt {
                         receipt,
                         statement,
                         header,
@@ -293,7 +266,7 @@ impl Remote {
         heights.iter().zip(self.require_count(reply, heights.len())?).map(verify_proof).collect()
     }
 
-    fn create_evidence_failure(&self, evidence: Evidence) -> Failure {
+    fn report_evidence(&self, evidence: Evidence) -> Failure {
         let finding = Finding::from_evidence(&self.genesis, &evidence);
         finding.expect("each part of the evidence was verified").into()
     }

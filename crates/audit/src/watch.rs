@@ -15,13 +15,12 @@ use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
-use crate::incident::list_epoch_records;
 use crate::readable::get_region_name;
-use crate::{Cluster, Failure, Finding, FindingKind, Incident, SignedCommitment};
+use crate::{Cluster, Failure, Finding, FindingKind, Witness};
 
 /// While a region is unreachable, its heads in new checkpoints are pinned without a proof. Beyond
 /// this count, each replaces the one before it.
-const MAX_COMMITMENT_COUNT: usize = 256;
+const MAX_WITNESS_COUNT: usize = 256;
 
 /// The result of one round.
 #[derive(Debug, Serialize)]
@@ -34,8 +33,6 @@ pub struct WatchReport {
     pub root: Hash,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
-    /// Every approved loss of history. Its consequences are no findings.
-    pub incidents: Vec<Incident>,
     /// The faults. If there is one, nothing new was pinned.
     pub findings: Vec<Finding>,
 }
@@ -62,19 +59,9 @@ pub async fn watch_once(
     other_watchers: &[WatchState],
 ) -> WatchReport {
     let genesis = cluster.genesis();
-    let run_round = async |next| {
-        let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-        let mut round = Round { cluster, next, regions, findings: Vec::new() };
-        round.run(other_watchers).await;
-        round
-    };
-    let mut round = run_round(state.clone()).await;
-    if round.may_have_new_incident() {
-        let mut adjusted = state.clone();
-        if adjusted.add_incidents(genesis, &cluster.read_incidents().await) {
-            round = run_round(adjusted).await;
-        }
-    }
+    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
+    round.run(other_watchers).await;
     if round.findings.is_empty() {
         *state = round.next;
     }
@@ -88,7 +75,6 @@ pub async fn watch_once(
         checkpoint: tree.size,
         root: tree.root,
         regions: regions.collect(),
-        incidents: state.incidents.clone(),
         findings: round.findings,
     }
 }
@@ -104,17 +90,16 @@ impl<'a> Round<'a> {
     /// Each step runs only if the earlier ones found nothing, so that the consequences of one
     /// region's fault are not attributed to the others.
     async fn run(&mut self, other_watchers: &[WatchState]) {
-        let mut commitments = self.next.commitments.clone();
-        for mut other in other_watchers.iter().cloned() {
-            other.add_incidents(&self.cluster.genesis, &self.next.incidents);
+        let mut witnesses = self.next.witnesses.clone();
+        for other in other_watchers {
             self.findings.extend(other.fork.clone());
-            commitments
+            witnesses
                 .iter_mut()
-                .zip(&other.commitments)
-                .for_each(|(all, added)| all.extend_from_slice(added));
+                .zip(&other.witnesses)
+                .for_each(|(all, it)| all.extend_from_slice(it));
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
-        let (observations, alarms) = join(self.observe_regions(&commitments), alarms).await;
+        let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
         for alarm in alarms {
             match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
                 Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
@@ -125,27 +110,13 @@ impl<'a> Round<'a> {
             }
         }
         if self.findings.is_empty() {
-            self.compare_checkpoint_trees(&observations, commitments).await;
+            self.compare_checkpoint_trees(&observations, witnesses).await;
         }
-        let source = observations
-            .iter()
-            .max_by_key(|observation| observation.statement.statement.checkpoints.size);
+        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
         if let Some(source) = source.filter(|_| self.findings.is_empty()) {
             let result = self.follow_checkpoints(source, &observations).await;
             self.record_result(source.remote.region, result);
         }
-    }
-
-    fn may_have_new_incident(&self) -> bool {
-        let heads =
-            self.next.commitments.iter().flatten().filter_map(|commitment| match commitment {
-                SignedCommitment::Head(certified) => Some(&certified.head),
-                _ => None,
-            });
-        let approved =
-            Incident::list_approved(&self.cluster.genesis, heads.flat_map(list_epoch_records));
-        !self.findings.is_empty()
-            || approved.iter().any(|incident| !self.next.incidents.contains(incident))
     }
 
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
@@ -157,21 +128,18 @@ impl<'a> Round<'a> {
         None
     }
 
-    async fn observe_regions(
-        &mut self,
-        commitments: &[Vec<SignedCommitment>],
-    ) -> Vec<Observation<'a>> {
-        let regions = self.cluster.replicas.iter().zip(commitments);
+    async fn observe_regions(&mut self, witnesses: &[Vec<Witness>]) -> Vec<Observation<'a>> {
+        let regions = self.cluster.replicas.iter().zip(witnesses);
         let results =
             join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
-            let result = result.and_then(|result| result.check_current_keys().map(|()| result));
+            let result = result.and_then(|it| it.check_current_keys().map(|()| it));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
             report.replica_count = observation.replica_count;
-            report.certified_height = observation.head.as_ref().map(|head| head.head.height());
-            self.next.commitments[region.index()] = observation.list_pins(observation.statement);
+            report.certified_height = observation.head.as_ref().map(|it| it.head.height());
+            self.next.witnesses[region.index()] = observation.list_pins(observation.statement);
             observations.push(observation);
         }
         observations
@@ -182,23 +150,21 @@ impl<'a> Round<'a> {
     async fn compare_checkpoint_trees(
         &mut self,
         observations: &[Observation<'_>],
-        mut commitments: Vec<Vec<SignedCommitment>>,
+        mut witnesses: Vec<Vec<Witness>>,
     ) {
         for observation in observations {
-            commitments[observation.remote.region.index()] =
-                vec![SignedCommitment::Statement(observation.statement)];
+            witnesses[observation.remote.region.index()] =
+                vec![Witness::Statement(observation.statement)];
         }
         let mut disagreements = BTreeMap::new();
         for Observation { remote, statement, .. } in observations {
             let regions = self.cluster.genesis.region_ids();
             for other in regions.filter(|other| *other != remote.region) {
-                let claims = &commitments[other.index()];
+                let claims = &witnesses[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
-                    Err(Failure::Finding(finding))
-                        if finding.kind == FindingKind::DivergedCheckpoints =>
-                    {
+                    Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
                         let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*finding);
+                        disagreements.entry(pair).or_insert(*it);
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
@@ -217,8 +183,7 @@ impl<'a> Round<'a> {
             let heads = self.append_checkpoint_page(source).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
                 if !heads.is_empty() {
-                    let observation =
-                        observations.iter().find(|observation| observation.remote.region == region);
+                    let observation = observations.iter().find(|it| it.remote.region == region);
                     self.pin_heads(region, observation, heads).await;
                 }
             }
@@ -230,7 +195,7 @@ impl<'a> Round<'a> {
     async fn append_checkpoint_page(
         &mut self,
         source: &Observation<'_>,
-    ) -> Result<Vec<Vec<SignedCommitment>>, Failure> {
+    ) -> Result<Vec<Vec<Witness>>, Failure> {
         let (remote, signed_tree) = (source.remote, source.statement.statement.checkpoints);
         let mut chain = self.next.checkpoints.clone();
         let page = remote
@@ -238,7 +203,7 @@ impl<'a> Round<'a> {
             .await?;
         let reject_page = |cause: String| remote.reject_reply("a page of checkpoints", cause);
         let CheckpointPage(checkpoints) =
-            Format::decode(&page).map_err(|error| reject_page(error.to_string()))?;
+            Format::decode(&page).map_err(|it| reject_page(it.to_string()))?;
         if !(1..=signed_tree.size - chain.tree.size()).contains(&(checkpoints.len() as u64)) {
             return Err(reject_page(format!("it has {} checkpoints", checkpoints.len())));
         }
@@ -246,15 +211,7 @@ impl<'a> Round<'a> {
         for checkpoint in checkpoints {
             let new_heads = chain.append(&remote.genesis, remote.region, checkpoint);
             for certified in new_heads.map_err(Failure::Finding)? {
-                let head = SignedCommitment::Head(certified);
-                if !self
-                    .next
-                    .incidents
-                    .iter()
-                    .any(|incident| incident.may_have_lost(&remote.genesis, &head))
-                {
-                    heads[head.get_region().index()].push(head);
-                }
+                heads[certified.head.region.index()].push(Witness::Head(certified));
             }
         }
         let prefixes =
@@ -271,19 +228,19 @@ impl<'a> Round<'a> {
         &mut self,
         region: RegionId,
         observation: Option<&Observation<'_>>,
-        heads: Vec<SignedCommitment>,
+        heads: Vec<Witness>,
     ) {
         if let Some(observation) = observation {
-            let commitments = [&self.next.commitments[region.index()][..], &heads].concat();
-            let result = observation.remote.attest(&commitments).await;
+            let witnesses = [&self.next.witnesses[region.index()][..], &heads].concat();
+            let result = observation.remote.attest(&witnesses).await;
             if let Some(statement) = self.record_result(region, result) {
-                self.next.commitments[region.index()] = observation.list_pins(statement);
+                self.next.witnesses[region.index()] = observation.list_pins(statement);
                 return;
             }
         }
-        let pinned = &mut self.next.commitments[region.index()];
+        let pinned = &mut self.next.witnesses[region.index()];
         for head in heads {
-            pinned.truncate(MAX_COMMITMENT_COUNT - 1);
+            pinned.truncate(MAX_WITNESS_COUNT - 1);
             pinned.push(head);
         }
     }

@@ -7,10 +7,9 @@ mod election;
 mod follower;
 mod leader;
 mod membership;
-mod peer_liveness;
 mod persistence;
+mod presence;
 mod read;
-mod silence;
 mod translation;
 mod voter_wait;
 
@@ -19,26 +18,25 @@ use std::io;
 use bytes::Bytes;
 use raft::{Raft, RaftState, StateRole, eraftpb};
 
-use self::election::{Election, FailoverCause};
-use self::follower::FollowerState;
+use self::election::Election;
+use self::follower::Following;
 use self::leader::Leadership;
-use self::peer_liveness::PeerLiveness;
+use self::presence::Presence;
 use self::read::Reader;
-use self::silence::SilenceDetector;
 use self::translation::{convert_from_id, convert_to_id};
 use self::voter_wait::Electorate;
 use crate::configuration::{ActiveConfiguration, ConfigurationLog};
 use crate::message::{Body, Position};
+use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
-use crate::send_queue::{Outgoing, SendQueue};
 use crate::store::Store;
 use crate::writes::Writes;
 use crate::{
-    Config, Entry, Error, LogSource, MemberMask, Message, Output, Recovered, RecoveryState, Status,
+    Config, Entry, Error, LogSource, MemberMask, Message, Output, Recovered, Status, Trust,
 };
 
 /// At 10 ms per tick, followers catch up at 100 MB/s.
-const MAX_CATCH_UP_BYTES_PER_TICK: u64 = 1 << 20;
+const DEFAULT_CATCH_UP_BYTES_PER_TICK: u64 = 1 << 20;
 
 /// One member of a Raft group. The crate documentation describes how to drive it.
 pub struct Consensus<L: LogSource> {
@@ -49,20 +47,19 @@ pub struct Consensus<L: LogSource> {
     raft: Raft<Store<L>>,
     rejoin: Rejoin,
     writes: Writes,
-    send_queue: SendQueue,
+    outbox: Outbox,
     election: Election,
     electorate: Electorate,
-    follower_state: FollowerState,
+    following: Following,
     /// A committed entry of this member that differs from one that a leader has committed.
     conflict_index: Option<u64>,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     reader: Reader,
-    peer_liveness: PeerLiveness,
-    silence_detector: Option<SilenceDetector>,
+    presence: Presence,
     /// The initial members that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
-    /// The durable index as of the last output, which the stored watermark covers.
+    /// The durable index as of the last output, which the stored marker covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
     delivered_index: u64,
@@ -76,7 +73,7 @@ struct Sender {
     member: u8,
     term: u64,
     incarnation: u64,
-    recovery_state: RecoveryState,
+    trust: Trust,
 }
 
 impl<L: LogSource> Consensus<L> {
@@ -92,20 +89,19 @@ impl<L: LogSource> Consensus<L> {
             rejoin: Rejoin::new(&config, &recovered, &log)?,
             raft: create_raft(&config, &recovered, log)?,
             writes: Writes::new(recovered.hard_state),
-            send_queue: SendQueue::new(config.max_message_bytes),
+            outbox: Outbox::new(config.max_message_bytes),
             election: Election::new(&config),
             electorate: Electorate::default(),
-            follower_state: FollowerState::default(),
+            following: Following::default(),
             conflict_index: None,
             leadership: None,
             reader: Reader::default(),
-            peer_liveness: PeerLiveness::default(),
-            silence_detector: None,
+            presence: Presence::default(),
             unannounced_members: (0..config.member_count).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
-            catch_up_bytes_per_tick: MAX_CATCH_UP_BYTES_PER_TICK,
+            catch_up_bytes_per_tick: DEFAULT_CATCH_UP_BYTES_PER_TICK,
             config,
         };
         consensus.apply_active_configuration();
@@ -119,14 +115,13 @@ impl<L: LogSource> Consensus<L> {
     /// Advances logical time by one tick.
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        self.refill_catch_up_budget();
-        self.detect_silent_leader();
+        self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
-        self.tick_peer_liveness();
+        self.announce_presence();
     }
 
     /// Processes a message from member `from`. A malformed message is ignored.
@@ -135,18 +130,13 @@ impl<L: LogSource> Consensus<L> {
     pub fn handle_message(&mut self, from: u8, message: Message) {
         if from == self.config.member
             || !message.is_well_formed()
-            // Such a group cannot store the entries with which a recovering member rejoins.
-            || (self.config.rejoin.is_none() && message.recovery_state != RecoveryState::Recovered)
             || self.election.is_draining(from)
         {
             return;
         }
-        let Message { term, incarnation, recovery_state, body } = message;
-        let sender = Sender { member: from, term, incarnation, recovery_state };
-        self.peer_liveness.record_message(sender, self.tick_count);
-        if let Some(detector) = &mut self.silence_detector {
-            detector.record_message(from, self.tick_count);
-        }
+        let Message { term, incarnation, trust, body } = message;
+        let sender = Sender { member: from, term, incarnation, trust };
+        self.presence.record_message(sender, self.tick_count);
         match body {
             Body::Append { previous, entries, commit_index } => {
                 self.handle_append(sender, previous, entries, commit_index);
@@ -160,8 +150,8 @@ impl<L: LogSource> Consensus<L> {
                 self.handle_heartbeat(sender, commit_index, round);
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
-            Body::VoteRequest { kind, last, counts_data_lost } => {
-                if counts_data_lost || self.rejoin.get_recovery_state() != RecoveryState::DataLost {
+            Body::VoteRequest { kind, last, counts_behind } => {
+                if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
                 self.report_configuration(from);
@@ -187,14 +177,8 @@ impl<L: LogSource> Consensus<L> {
         if self.leadership.is_some() {
             self.pause_replication(member);
         } else if self.get_leader() == Some(member) {
-            self.start_failover(member, FailoverCause::Disconnect);
+            self.start_failover(member);
         }
-    }
-
-    /// Makes followers replace a leader that is silent for half of `election_ticks`, unless its
-    /// heartbeats were recently late. It suits a network that loses no heartbeats.
-    pub fn enable_silence_detection(&mut self) {
-        self.silence_detector = Some(SilenceDetector::new(&self.config));
     }
 
     /// Appends an entry and returns its index, or returns `None` if this member is not the leader.
@@ -206,28 +190,21 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is recovered at once. A false statement can lose committed entries.
+    /// The member is proven at once. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
-        self.rejoin.mark_recovered();
+        self.rejoin.mark_proven();
     }
 
-    /// Limits the bytes per tick by which all lagging followers together gain on the log.
-    /// A tick may exceed the limit by one entry. The default is the maximum, 1 MiB, which also applies
-    /// while a quorum needs a lagging follower.
+    /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
+    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB.
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-        self.catch_up_bytes_per_tick = byte_count.clamp(1, MAX_CATCH_UP_BYTES_PER_TICK);
-    }
-
-    /// Returns whether a higher limit would have let lagging followers gain more in this tick.
-    pub fn is_catch_up_limited(&self) -> bool {
-        self.catch_up_bytes_per_tick < MAX_CATCH_UP_BYTES_PER_TICK
-            && self.raft.store().is_catch_up_budget_spent()
+        self.catch_up_bytes_per_tick = byte_count.max(1);
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.
     pub fn poll_output(&mut self) -> io::Result<Output> {
         self.marked_index = self.raft.raft_log.persisted;
-        self.admit_recovering_members();
+        self.admit_unproven_members();
         self.advance_commit_index();
         let write = self.issue_write();
         self.replicate_entries();
@@ -235,9 +212,9 @@ impl<L: LogSource> Consensus<L> {
         self.announce_commit_index();
         self.resign_if_removed();
         let messages = self.take_messages();
-        let watermark = self.update_watermark();
+        let marker = self.update_marker();
         self.raft.store().check_health()?;
-        Ok(Output { watermark, messages, write, read })
+        Ok(Output { marker, messages, write, read })
     }
 
     /// Returns the next committed entries: as many as fit in about `max_bytes`, and at least one if
@@ -269,15 +246,14 @@ impl<L: LogSource> Consensus<L> {
             commit_index: log.committed,
             last_index: log.last_index(),
             durable_index: log.persisted,
-            is_recovered: self.rejoin.is_recovered(),
+            is_proven: self.rejoin.is_proven(),
             rejoin_wait: self.get_rejoin_wait(),
-            is_isolated: self.peer_liveness.is_isolated,
         }
     }
 
     /// Returns how far this member's disk can be relied on.
-    pub fn get_recovery_state(&self) -> RecoveryState {
-        self.rejoin.get_recovery_state()
+    pub fn get_trust(&self) -> Trust {
+        self.rejoin.get_trust()
     }
 
     /// Returns an index at which this member and a leader have committed different entries, which
@@ -301,7 +277,7 @@ impl<L: LogSource> Consensus<L> {
         // raft-rs commits on any majority. Only the driver may advance the commit index.
         self.raft.raft_log.committed = commit_index;
         if self.raft.term != term {
-            self.follower_state = FollowerState::default();
+            self.following = Following::default();
         }
         if self.raft.state != StateRole::Leader {
             self.leadership = None;
@@ -313,25 +289,24 @@ impl<L: LogSource> Consensus<L> {
 
     /// Queues a message of the current term.
     fn send(&mut self, recipient: u8, body: Body) {
-        self.send_queue.push(Outgoing { recipient, term: self.raft.term, body });
+        self.outbox.push(Outgoing { recipient, term: self.raft.term, body });
     }
 
     fn take_messages(&mut self) -> Vec<(u8, Message)> {
         let writes = &self.writes;
-        self.send_queue.release(
+        self.outbox.release(
             self.raft.term,
             writes.get_issued_number(),
             writes.get_durable_number(),
         );
-        let (incarnation, recovery_state) =
-            (self.rejoin.get_incarnation(), self.rejoin.get_recovery_state());
+        let (incarnation, trust) = (self.rejoin.get_incarnation(), self.rejoin.get_trust());
         let current_term = self.raft.term;
-        // A message of an earlier term must not carry the recovery state gained in a later one.
-        let messages = self.send_queue.take_ready().into_iter();
+        // A message of an earlier term must not carry the trust gained in a later one.
+        let messages = self.outbox.take_ready().into_iter();
         messages
             .filter(|message| message.term >= current_term)
             .map(|Outgoing { recipient, term, body }| {
-                (recipient, Message { term, incarnation, recovery_state, body })
+                (recipient, Message { term, incarnation, trust, body })
             })
             .collect()
     }

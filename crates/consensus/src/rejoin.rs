@@ -1,14 +1,13 @@
-//! Decides a member's own [`RecoveryState`].
+//! Decides a member's own [`Trust`].
 //!
-//! At its start, a member inherits the recovery state in its [`Watermark`] if its disk holds all
-//! that the watermark records. Otherwise it is recovering until it durably holds a committed
-//! *rejoin entry* that names its incarnation. That entry is newer than anything the member has
-//! forgotten, and a quorum holds it. So the member again has every entry that a forgotten
-//! acknowledgement can commit, and a candidate that holds a forgotten vote fails that quorum's log
-//! comparison.
+//! At its start, a member inherits the trust in its [`Marker`] if its disk holds all that the
+//! marker records. Otherwise it is unproven until it durably holds a committed *rejoin entry* that
+//! names its incarnation. That entry is newer than anything the member has forgotten, and a quorum
+//! holds it. So the member again has every entry that a forgotten acknowledgement can commit, and
+//! a candidate that holds a forgotten vote fails that quorum's log comparison.
 //!
 //! A member that is behind does not advance its stored commit index until it has rejoined. So a
-//! replacement disk has rejoined exactly if that index is above 0, even once the watermark is lost.
+//! replacement disk has rejoined exactly if that index is above 0, even once the marker is lost.
 
 use std::{fmt, io};
 
@@ -17,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Position;
 use crate::{
-    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RecoveryState,
-    RejoinConfig, Tally,
+    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RejoinConfig, Tally,
+    Trust,
 };
 
-const WATERMARK_VERSION: u8 = 1;
+const MARKER_VERSION: u8 = 1;
 
 /// First byte of the context of a rejoin entry. Records of a member and an incarnation follow.
 const REJOIN_ENTRY_VERSION: u8 = 1;
@@ -30,19 +29,18 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. For a watermark of an earlier group, see
-/// [`DiskOrigin::Reformatted`].
+/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Watermark {
+pub struct Marker {
     version: u8,
-    recovery_state: RecoveryState,
+    trust: Trust,
     term: u64,
     vote: Option<u8>,
     last: Position,
 }
 
-impl Watermark {
-    /// Returns whether the disk holds the vote and the entries that the watermark records.
+impl Marker {
+    /// Returns whether the disk holds the vote and the entries that the marker records.
     fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
         let HardState { term, vote, .. } = recovered.hard_state;
         let has_vote =
@@ -54,7 +52,7 @@ impl Watermark {
     }
 }
 
-/// What a recovering member waits for.
+/// What an unproven member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
     /// There is no leader, and the reachable members are not a quorum.
@@ -64,8 +62,8 @@ pub enum RejoinWait {
         /// How many more members must start, or be attested.
         missing_count: u8,
     },
-    /// The reachable members are a quorum but not a recovered one, and wait a limited time for
-    /// these voters.
+    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
+    /// voters.
     Voters(MemberMask),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
@@ -90,7 +88,7 @@ impl fmt::Display for RejoinWait {
                 formatter,
                 "waiting for {missing_count} more member(s) to start or be attested; reachable: \
                  {} proven, {} unverified, {} behind",
-                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
+                reachable.proven_count, reachable.unverified_count, reachable.behind_count
             ),
             Self::Voters(voters) => write!(
                 formatter,
@@ -125,26 +123,26 @@ fn encode_record(member: u8, incarnation: u64) -> [u8; 9] {
 pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
-    recovery_state: RecoveryState,
+    trust: Trust,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
-    emitted_watermark: Option<Watermark>,
+    emitted_marker: Option<Marker>,
 }
 
 impl Rejoin {
     pub fn new(config: &Config, recovered: &Recovered, log: &impl LogSource) -> io::Result<Self> {
-        let (incarnation, recovery_state) = match &config.rejoin {
+        let (incarnation, trust) = match &config.rejoin {
             Some(rejoin) => (rejoin.incarnation, assess_disk(rejoin, recovered, log)?),
-            None => (config.seed, RecoveryState::Recovered),
+            None => (config.seed, Trust::Proven),
         };
         Ok(Self {
             member: config.member,
             incarnation,
-            recovery_state,
+            trust,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
-            emitted_watermark: None,
+            emitted_marker: None,
         })
     }
 
@@ -152,30 +150,30 @@ impl Rejoin {
         self.incarnation
     }
 
-    pub fn get_recovery_state(&self) -> RecoveryState {
-        self.recovery_state
+    pub fn get_trust(&self) -> Trust {
+        self.trust
     }
 
-    pub fn get_identity(&self) -> (u64, RecoveryState) {
-        (self.incarnation, self.recovery_state)
+    pub fn get_identity(&self) -> (u64, Trust) {
+        (self.incarnation, self.trust)
     }
 
-    pub fn is_recovered(&self) -> bool {
-        self.recovery_state == RecoveryState::Recovered
+    pub fn is_proven(&self) -> bool {
+        self.trust == Trust::Proven
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
         self.entry_index
     }
 
-    pub fn mark_recovered(&mut self) {
-        self.recovery_state = RecoveryState::Recovered;
+    pub fn mark_proven(&mut self) {
+        self.trust = Trust::Proven;
         self.entry_index = None;
     }
 
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.
     pub fn scan_entries(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first().filter(|_| !self.is_recovered()) else { return };
+        let Some(first) = entries.first().filter(|_| !self.is_proven()) else { return };
         let record = encode_record(self.member, self.incarnation);
         let is_admission = |entry: &&Entry| match entry.context.split_first() {
             Some((&REJOIN_ENTRY_VERSION, records)) => records.as_chunks().0.contains(&record),
@@ -190,18 +188,11 @@ impl Rejoin {
         self.entry_index.is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the watermark of the given durable state, if it differs from the previous one.
-    pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
+    /// Returns the marker of the given durable state, if it differs from the previous one.
+    pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
         let HardState { term, vote, .. } = hard_state;
-        let watermark = Watermark {
-            version: WATERMARK_VERSION,
-            recovery_state: self.recovery_state,
-            term,
-            vote,
-            last,
-        };
-        (self.is_enabled && self.emitted_watermark.replace(watermark) != Some(watermark))
-            .then_some(watermark)
+        let marker = Marker { version: MARKER_VERSION, trust: self.trust, term, vote, last };
+        (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
     }
 }
 
@@ -209,18 +200,18 @@ fn assess_disk(
     config: &RejoinConfig,
     recovered: &Recovered,
     log: &impl LogSource,
-) -> io::Result<RecoveryState> {
+) -> io::Result<Trust> {
     let is_behind = match config.disk {
         DiskOrigin::Existing => false,
         DiskOrigin::Replaced => recovered.hard_state.commit_index == 0,
         DiskOrigin::RolledBack | DiskOrigin::Reformatted => true,
     };
     if is_behind {
-        return Ok(RecoveryState::DataLost);
+        return Ok(Trust::Behind);
     }
-    Ok(match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
-        None => RecoveryState::Unverified,
-        Some(watermark) if watermark.is_covered(recovered, log)? => watermark.recovery_state,
-        Some(_) => RecoveryState::DataLost,
+    Ok(match config.marker.filter(|marker| marker.version == MARKER_VERSION) {
+        None => Trust::Unverified,
+        Some(marker) if marker.is_covered(recovered, log)? => marker.trust,
+        Some(_) => Trust::Behind,
     })
 }

@@ -7,7 +7,7 @@
 //! The pre-vote is one step, in which all voters compare their logs with the candidate's.
 
 use stateright::{Checker, Model, Property};
-use zledger_consensus::{QuorumRule, RecoveryState};
+use zledger_consensus::{QuorumRule, Trust};
 
 /// The rule, or a weakening of it that the checker must refute.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,8 +20,8 @@ enum Variant {
     AllVotersOnlyInElections,
     /// A restored member is trusted at once.
     PlainRaft,
-    /// A member is recovered once its log matches that of the leader that it helped to elect.
-    RecoveredByMatchingLog,
+    /// A member is proven once its log matches that of the leader that it helped to elect.
+    ProvenByMatchingLog,
     /// A voter repeats its vote for the same candidate and term, as in plain Raft.
     RepeatedVote,
 }
@@ -48,10 +48,10 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Member {
     disk: Disk,
-    recovery_state: RecoveryState,
+    trust: Trust,
     role: Role,
     /// Per member: a candidate's votes, or the log lengths acknowledged to a leader.
-    replies: Vec<Option<(usize, RecoveryState)>>,
+    replies: Vec<Option<(usize, Trust)>>,
     /// The entries in which this incarnation is admitted, as (term, log length).
     admissions: Vec<(u8, usize)>,
     has_voted: bool,
@@ -83,7 +83,7 @@ enum Action {
     Prove(usize),
     Reboot(usize),
     BackUp,
-    Restore(RecoveryState),
+    Restore(Trust),
 }
 
 #[derive(Clone, Copy)]
@@ -112,9 +112,9 @@ impl Member {
         }
     }
 
-    fn restart(&mut self, recovery_state: RecoveryState) {
+    fn restart(&mut self, trust: Trust) {
         self.set_role(Role::Follower);
-        (self.recovery_state, self.has_voted) = (recovery_state, false);
+        (self.trust, self.has_voted) = (trust, false);
         self.admissions.clear();
     }
 
@@ -124,8 +124,8 @@ impl Member {
 }
 
 impl State {
-    fn restart_member(&mut self, index: usize, recovery_state: RecoveryState) {
-        self.members[index].restart(recovery_state);
+    fn restart_member(&mut self, index: usize, trust: Trust) {
+        self.members[index].restart(trust);
         self.members.iter_mut().for_each(|member| member.electorate &= !(1 << index));
     }
 }
@@ -142,41 +142,29 @@ impl Group {
     /// Returns whether `member` and the members that replied with `log_length` or more are a quorum.
     fn has_quorum(&self, member: &Member, index: usize, log_length: usize) -> bool {
         let replies = member.replies.iter().flatten().filter(|reply| reply.0 >= log_length);
-        let own_recovery_state =
-            self.get_counted_recovery_state(member, index, member.recovery_state);
-        self.get_rule()
-            .is_quorum(replies.map(|reply| reply.1).chain([own_recovery_state]).collect())
+        let own_trust = self.get_counted_trust(member, index, member.trust);
+        self.get_rule().is_quorum(replies.map(|reply| reply.1).chain([own_trust]).collect())
     }
 
-    /// Returns how the member at `index`, which has `recovery_state`, counts for `recipient`.
-    fn get_counted_recovery_state(
-        &self,
-        recipient: &Member,
-        index: usize,
-        recovery_state: RecoveryState,
-    ) -> RecoveryState {
+    /// Returns how the member at `index`, which has `trust`, counts for `recipient`.
+    fn get_counted_trust(&self, recipient: &Member, index: usize, trust: Trust) -> Trust {
         let needs_wait = match self.variant {
             Variant::AllVoters => true,
             Variant::AllVotersOnlyInElections => recipient.role != Role::Leader,
             _ => false,
         };
         let is_excluded = needs_wait && recipient.electorate & (1 << index) == 0;
-        if recovery_state == RecoveryState::Unverified && is_excluded {
-            RecoveryState::DataLost
-        } else {
-            recovery_state
-        }
+        if trust == Trust::Unverified && is_excluded { Trust::Behind } else { trust }
     }
 
     fn start_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
         let position = state.members[index].get_log_position();
-        let is_granting =
-            |member: &Member| member.disk.term < term && member.get_log_position() <= position;
+        let is_granting = |it: &Member| it.disk.term < term && it.get_log_position() <= position;
         let has_all_voters =
             matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
                 && state.members.iter().all(is_granting);
         let member = &mut state.members[index];
-        require(member.disk.term < term && self.get_rule().is_voter(member.recovery_state))?;
+        require(member.disk.term < term && self.get_rule().is_voter(member.trust))?;
         member.observe_term(term);
         member.electorate = if has_all_voters { u8::MAX } else { 0 };
         member.disk.vote = Some(index);
@@ -187,15 +175,15 @@ impl Group {
     fn grant_vote(&self, state: &mut State, candidate_index: usize, index: usize) -> Option<()> {
         let [candidate, voter] = state.members.get_disjoint_mut([candidate_index, index]).ok()?;
         require(candidate.role == Role::Candidate && candidate.disk.term >= voter.disk.term)?;
-        require(self.get_rule().is_voter(voter.recovery_state))?;
+        require(self.get_rule().is_voter(voter.trust))?;
         voter.observe_term(candidate.disk.term);
         let may_repeat = matches!(self.variant, Variant::RepeatedVote | Variant::PlainRaft);
         let is_free = voter.disk.vote.is_none_or(|vote| may_repeat && vote == candidate_index);
         if is_free && candidate.get_log_position() >= voter.get_log_position() {
             voter.disk.vote = Some(candidate_index);
-            voter.has_voted = self.variant == Variant::RecoveredByMatchingLog;
+            voter.has_voted = self.variant == Variant::ProvenByMatchingLog;
             candidate.replies[index] =
-                Some((0, self.get_counted_recovery_state(candidate, index, voter.recovery_state)));
+                Some((0, self.get_counted_trust(candidate, index, voter.trust)));
         }
         Some(())
     }
@@ -211,16 +199,14 @@ impl Group {
         Some(())
     }
 
-    /// Appends an entry that admits the recovering members that have none of the leader's term.
+    /// Appends an entry that admits the unproven members that have none of the leader's term.
     fn admit_members(&self, state: &mut State, leader: usize) -> Option<()> {
         require(state.members[leader].role == Role::Leader)?;
         let Disk { term, ref log, .. } = state.members[leader].disk;
         let admission = (term, log.len() + 1);
         let mut is_required = false;
         for member in &mut state.members {
-            if member.recovery_state != RecoveryState::Recovered
-                && member.admissions.iter().all(|admission| admission.0 != term)
-            {
+            if member.trust != Trust::Proven && member.admissions.iter().all(|it| it.0 != term) {
                 member.admissions.push(admission);
                 is_required = true;
             }
@@ -236,11 +222,10 @@ impl Group {
         follower.set_role(Role::Follower);
         follower.disk.log.clone_from(&leader.disk.log);
         if follower.has_voted {
-            follower.recovery_state = RecoveryState::Recovered;
+            follower.trust = Trust::Proven;
         }
-        let recovery_state =
-            self.get_counted_recovery_state(leader, index, follower.recovery_state);
-        leader.replies[index] = Some((leader.disk.log.len(), recovery_state));
+        let trust = self.get_counted_trust(leader, index, follower.trust);
+        leader.replies[index] = Some((leader.disk.log.len(), trust));
         Some(())
     }
 
@@ -248,8 +233,7 @@ impl Group {
     fn commit_log(&self, state: &mut State, index: usize) -> Option<()> {
         let leader = &state.members[index];
         require(leader.role == Role::Leader)?;
-        let length =
-            (1..=leader.disk.log.len()).rfind(|&length| self.has_quorum(leader, index, length))?;
+        let length = (1..=leader.disk.log.len()).rfind(|&it| self.has_quorum(leader, index, it))?;
         let prefix = &leader.disk.log[..length];
         if prefix.starts_with(&state.committed) {
             state.committed = prefix.to_vec();
@@ -264,15 +248,13 @@ impl Group {
             log.get(length - 1).is_some_and(|entry| entry.term == term)
         };
         let mut admissions = member.admissions.drain(..);
-        require(admissions.any(|admission| {
-            holds(&state.committed, admission) && holds(&member.disk.log, admission)
-        }))?;
-        member.recovery_state = RecoveryState::Recovered;
+        require(admissions.any(|it| holds(&state.committed, it) && holds(&member.disk.log, it)))?;
+        member.trust = Trust::Proven;
         Some(())
     }
 
     fn reboot_member(&self, state: &mut State, index: usize) -> Option<()> {
-        state.restart_member(index, RecoveryState::Unverified);
+        state.restart_member(index, Trust::Unverified);
         state.reboot_count += 1;
         require(state.reboot_count <= self.max_reboot_count)
     }
@@ -281,15 +263,11 @@ impl Group {
         self.restored_members.iter().map(|&index| members[index].disk.clone()).collect()
     }
 
-    fn restore_disks(&self, state: &mut State, recovery_state: RecoveryState) -> Option<()> {
-        let recovery_state = if self.variant == Variant::PlainRaft {
-            RecoveryState::Recovered
-        } else {
-            recovery_state
-        };
+    fn restore_disks(&self, state: &mut State, trust: Trust) -> Option<()> {
+        let trust = if self.variant == Variant::PlainRaft { Trust::Proven } else { trust };
         for (&index, disk) in self.restored_members.iter().zip(state.backups.take()?) {
             state.members[index].disk = disk;
-            state.restart_member(index, recovery_state);
+            state.restart_member(index, trust);
         }
         state.is_restored = true;
         Some(())
@@ -303,7 +281,7 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         let member = Member {
             disk: Disk::default(),
-            recovery_state: RecoveryState::Recovered,
+            trust: Trust::Proven,
             role: Role::Follower,
             replies: vec![None; self.member_count],
             admissions: Vec::new(),
@@ -323,11 +301,7 @@ impl Model for Group {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([
-            BackUp,
-            Restore(RecoveryState::Unverified),
-            Restore(RecoveryState::DataLost),
-        ]);
+        actions.extend([BackUp, Restore(Trust::Unverified), Restore(Trust::Behind)]);
         for member in 0..self.member_count {
             actions.extend([Prove(member), Reboot(member)]);
         }
@@ -358,7 +332,7 @@ impl Model for Group {
             Action::BackUp => {
                 *state.backups.as_mut()? = self.list_restored_disks(&state.members);
             }
-            Action::Restore(recovery_state) => self.restore_disks(state, recovery_state)?,
+            Action::Restore(trust) => self.restore_disks(state, trust)?,
         }
         Some(next)
     }
@@ -367,10 +341,8 @@ impl Model for Group {
         vec![
             Property::always("safety", |_, state: &State| !state.is_violated),
             Property::sometimes("rejoin", |group: &Self, state: &State| {
-                let is_recovered = |&index: &usize| {
-                    state.members[index].recovery_state == RecoveryState::Recovered
-                };
-                state.is_restored && group.restored_members.iter().all(is_recovered)
+                let is_proven = |&index: &usize| state.members[index].trust == Trust::Proven;
+                state.is_restored && group.restored_members.iter().all(is_proven)
             }),
         ]
     }
@@ -440,7 +412,7 @@ fn repeating_a_vote_is_unsafe() {
 
 #[test]
 fn proof_by_matching_log_is_unsafe() {
-    assert_counterexample(Group { variant: Variant::RecoveredByMatchingLog, ..FIVE_MEMBERS });
+    assert_counterexample(Group { variant: Variant::ProvenByMatchingLog, ..FIVE_MEMBERS });
 }
 
 #[test]

@@ -41,7 +41,7 @@ enum Operation {
         end: BlockEnd,
     },
     /// Leaves the checksums invalid.
-    Corruption(Edits),
+    Damage(Edits),
     Remove,
 }
 
@@ -99,7 +99,7 @@ impl FileEdit {
                 let start = usize::from(*offset) % length;
                 apply_patch(&mut bytes, start, patch, |offset| end.compute_offset(offset, length));
             }
-            Operation::Corruption(edits) => bytes = edits.apply(&bytes),
+            Operation::Damage(edits) => bytes = edits.apply(&bytes),
             Operation::Remove => return disk.remove(name),
         }
         disk.create(name)?.write_at(0, &bytes)

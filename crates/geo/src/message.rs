@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, PrefixProof, PriorityClass,
+    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof,
     ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
 };
 
@@ -35,7 +35,7 @@ pub(crate) enum Message {
     Status(Status),
     Head(HeadUpdate),
     Consistency(ConsistencyProof),
-    Range(ChannelBatchRange),
+    Range(ParcelRange),
     /// An envelope from the sender to the recipient.
     Direct(Content),
     /// An envelope that passes through other regions.
@@ -57,16 +57,14 @@ impl Format for Message {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            // The recipient would take a channel batch that it cannot decode for an invalid head.
+            // The recipient would take a parcel that it cannot decode for an invalid head.
             Self::Range(range) => range.get_version(),
             Self::Direct(content) => content.get_version(),
             Self::Relayed(signed) => signed.envelope.get_version(),
-            Self::Head(update) => {
-                CertifiedHead::find_version(update.dependencies.iter().chain([&update.head]))
-            }
-            Self::Alarm(alarm) => alarm.get_version(),
             Self::Status(_)
+            | Self::Head(_)
             | Self::Consistency(_)
+            | Self::Alarm(_)
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
@@ -97,17 +95,17 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HeadCursor {
     pub epoch: Epoch,
-    /// The sizes in the highest head that was verified consistent, or zeros.
-    pub verified_sizes: TreeSizes,
+    /// The sizes in the highest head that was proven consistent, or zeros.
+    pub proven_sizes: TreeSizes,
     /// Heads that came without a valid proof, and that the recipient must prove consistent.
-    pub unverified_heights: Vec<u64>,
+    pub unproven_heights: Vec<u64>,
 }
 
 /// What the sender has received of one of the recipient's streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamCursor {
     pub epoch: Epoch,
-    /// The first channel batch that was not received.
+    /// The first parcel that was not received.
     pub next_index: u64,
     /// The free buffer space for the ranges from `next_index` on.
     pub window_bytes: u64,
@@ -127,7 +125,7 @@ pub(crate) struct Advertisement {
 pub(crate) struct HeadUpdate {
     pub epoch: Epoch,
     pub head: Arc<CertifiedHead>,
-    /// The height that the recipient is expected to have verified.
+    /// The height that the recipient is expected to have proven.
     pub base_height: u64,
     /// For each of [`list_trees`], the proof from the head at `base_height`. It is absent unless
     /// the tree has grown from a size above 0.
@@ -136,7 +134,7 @@ pub(crate) struct HeadUpdate {
     pub dependencies: Vec<Arc<CertifiedHead>>,
 }
 
-/// The answer to one of [`HeadCursor::unverified_heights`].
+/// The answer to one of [`HeadCursor::unproven_heights`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConsistencyProof {
     pub old_height: u64,
@@ -145,41 +143,40 @@ pub(crate) struct ConsistencyProof {
     pub proof: PrefixProof,
 }
 
-/// Consecutive channel batches of one stream. A range without channel batches only shows the
-/// sender's position, which reveals the loss of the last range before a pause.
+/// Consecutive parcels of one stream. A range without parcels only shows the sender's position,
+/// which reveals the loss of the last range before a pause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ChannelBatchRange {
+pub(crate) struct ParcelRange {
     pub stream: Stream,
     pub epoch: Epoch,
     pub first_index: u64,
     /// The size of the stream's tree in the head that `proof` refers to.
     pub tree_size: u64,
     pub proof: Vec<Hash>,
-    /// The length of each channel batch in `data`.
+    /// The length of each parcel in `data`.
     pub lengths: Vec<u32>,
     /// The concatenated encodings.
     pub data: Bytes,
 }
 
-impl ChannelBatchRange {
-    /// The charge for each channel batch's length, leaf hash and read, which limits ranges of tiny
-    /// ones.
-    pub const CHANNEL_BATCH_OVERHEAD_BYTES: usize = 32;
+impl ParcelRange {
+    /// The charge for each parcel's length, leaf hash and read, which limits ranges of tiny ones.
+    pub const PARCEL_OVERHEAD_BYTES: usize = 32;
 
     /// Returns the share of the window that the range occupies.
     pub fn get_window_cost(&self) -> u64 {
-        let overhead_bytes = self.lengths.len() * Self::CHANNEL_BATCH_OVERHEAD_BYTES;
+        let overhead_bytes = self.lengths.len() * Self::PARCEL_OVERHEAD_BYTES;
         (size_of::<Self>() + size_of_val(&*self.proof) + overhead_bytes + self.data.len()) as u64
     }
 
-    /// Returns the highest version of the channel batches.
+    /// Returns the highest version of the parcels.
     fn get_version(&self) -> ProtocolVersion {
         let offsets = self
             .lengths
             .iter()
             .scan(0, |end, &length| Some(std::mem::replace(end, *end + length as usize)));
-        let channel_batches = offsets.filter_map(|offset| self.data.get(offset..));
-        ProtocolVersion::find_highest(channel_batches.map(ProtocolVersion::of_encoding))
+        let parcels = offsets.filter_map(|offset| self.data.get(offset..));
+        ProtocolVersion::find_highest(parcels.map(ProtocolVersion::of_encoding))
             .min(ProtocolVersion::LATEST)
     }
 
@@ -187,13 +184,13 @@ impl ChannelBatchRange {
         self.first_index.saturating_add(self.lengths.len() as u64)
     }
 
-    /// Returns each channel batch's encoding, or `None` if `lengths` does not partition `data`.
-    pub fn split_channel_batches(&self) -> Option<Vec<Bytes>> {
+    /// Returns each parcel's encoding, or `None` if `lengths` does not partition `data`.
+    pub fn split_parcels(&self) -> Option<Vec<Bytes>> {
         let mut rest = self.data.clone();
-        let channel_batches = (self.lengths.iter().map(|&length| length as usize))
+        let parcels = (self.lengths.iter().map(|&length| length as usize))
             .map(|length| (length <= rest.len()).then(|| rest.split_to(length)))
             .collect::<Option<_>>()?;
-        rest.is_empty().then_some(channel_batches)
+        rest.is_empty().then_some(parcels)
     }
 }
 
@@ -225,13 +222,7 @@ impl Content {
     /// decode.
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Consensus(_, message) => ProtocolVersion::find_highest(
-                message
-                    .get_entries()
-                    .iter()
-                    .map(|entry| ProtocolVersion::of_encoding(&entry.payload)),
-            ),
-            Self::Application(_) => ProtocolVersion::V1,
+            Self::Consensus(..) | Self::Application(_) => ProtocolVersion::V1,
             Self::ProvisionalPromise(..) => ProtocolVersion::V2,
         }
     }
@@ -242,7 +233,7 @@ impl Content {
 pub(crate) struct Envelope {
     pub origin: RegionId,
     pub destination: RegionId,
-    pub priority_class: PriorityClass,
+    pub lane: Lane,
     pub content: Content,
 }
 

@@ -72,7 +72,7 @@ struct Charge {
 struct Usage {
     cpu_time: Duration,
     /// Whether the request has a reply other than a 4xx.
-    has_response: bool,
+    is_answered: bool,
     allowance: Duration,
 }
 
@@ -139,11 +139,9 @@ impl Meter {
         let mut handler = pin!(METER.scope(self.clone(), handler));
         loop {
             let permit = self.0.budget.threads.acquire().await.expect("it is never closed");
-            let poll = poll_fn(|context| {
-                Poll::Ready(self.measure_work(|| handler.as_mut().poll(context)))
-            });
+            let poll = poll_fn(|it| Poll::Ready(self.measure_work(|| handler.as_mut().poll(it))));
             if let Poll::Ready(response) = poll.await {
-                self.0.usage.lock().has_response = !response.status().is_client_error();
+                self.0.usage.lock().is_answered = !response.status().is_client_error();
                 return response;
             }
             drop(permit);
@@ -154,9 +152,9 @@ impl Meter {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Usage { cpu_time, has_response, allowance } = *self.usage.get_mut();
+        let Usage { cpu_time, is_answered, allowance } = *self.usage.get_mut();
         let mut cost = cpu_time.saturating_sub(allowance);
-        if !has_response {
+        if !is_answered {
             cost += (cost * PENALTY_FACTOR).min(MAX_PENALTY);
         }
         let payoff_time = &mut *self.budget.payoff_time.lock();
@@ -173,7 +171,7 @@ fn wait_for_wake_up() -> impl Future<Output = ()> {
     })
 }
 
-pub(crate) fn read_thread_cpu_time() -> Duration {
+fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
@@ -205,7 +203,7 @@ mod tests {
 
     async fn add_debt(budgets: &CpuBudgets, cpu_time: Duration) {
         let meter = budgets.start_request(BANK, 0).await;
-        *meter.0.usage.lock() = Usage { cpu_time, has_response: true, ..Usage::default() };
+        *meter.0.usage.lock() = Usage { cpu_time, is_answered: true, ..Usage::default() };
     }
 
     #[tokio::test(start_paused = true)]
@@ -227,7 +225,7 @@ mod tests {
                 let Some(status) = status else { return std::future::pending().await };
                 status.into_response()
             });
-            assert_eq!(handler.now_or_never().map(|response| response.status()), status);
+            assert_eq!(handler.now_or_never().map(|it| it.status()), status);
             let debt = get_debt(&budgets);
             assert!((expected_debt..=expected_debt * 10).contains(&debt), "{status:?}: {debt:?}");
         }

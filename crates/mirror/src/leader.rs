@@ -1,5 +1,4 @@
-//! What the leader does for one term: it serves other regions, and coordinates its own mirror
-//! replicas.
+//! What the leader does for one term: it serves other regions, and coordinates its own holders.
 
 mod assignment;
 mod coordinator;
@@ -10,18 +9,17 @@ mod send_cursor;
 
 use std::collections::BTreeMap;
 
-use zledger_types::view::RegionView;
-use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId};
+use zledger_types::{Lane, MAX_REGION_COUNT, MAX_REPLICA_COUNT, RegionId, RegionView};
 
 use self::coordinator::Coordinator;
 use self::feed::Feed;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::message::{MirrorOutputs, MirrorReplicaStatus, RegionMessage, ScanRequest, SessionId};
+use crate::message::{HolderStatus, Outbox, RegionMessage, ScanRequest, SessionId};
 use crate::{AccountScan, MirrorConfig};
 
-/// Changes up to this size use [`PriorityClass::Control`]. Larger ones are only sent when pulled.
-pub const MAX_CONTROL_CLASS_BYTES: usize = 8 << 10;
+/// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
+pub const MAX_CONTROL_LANE_BYTES: usize = 8 << 10;
 const MAX_SCAN_SENDERS: usize = MAX_REGION_COUNT + MAX_REPLICA_COUNT;
 
 /// The parts of the mirror that outlive a term.
@@ -30,8 +28,8 @@ pub struct Context<'a> {
     pub config: &'a MirrorConfig,
     /// Indexed by region.
     pub buffers: &'a mut [ChangeBuffer],
-    pub outbound: &'a mut MirrorOutputs,
-    /// Whether a drain has priority over large transfers.
+    pub outbox: &'a mut Outbox,
+    /// Whether a replay has priority over large transfers.
     pub should_defer: bool,
 }
 
@@ -55,14 +53,9 @@ impl Leader {
         self.source_ids.term
     }
 
-    pub fn handle_status(
-        &mut self,
-        context: &Context,
-        mirror_replica: u8,
-        status: MirrorReplicaStatus,
-    ) {
+    pub fn handle_status(&mut self, context: &Context, holder: u8, status: HolderStatus) {
         if status.origins.len() == context.buffers.len() {
-            self.coordinator.handle_status(context.now_ms, mirror_replica, status);
+            self.coordinator.handle_status(context.now_ms, holder, status);
         }
     }
 
@@ -86,7 +79,7 @@ impl Leader {
         match message {
             RegionMessage::Push(delta) => context.buffers[from.index()].insert(delta),
             RegionMessage::Pull { origin, since_height, max_height } => {
-                respond_to_pull(context, from, origin, since_height, max_height);
+                answer_pull(context, from, origin, since_height, max_height);
             }
             RegionMessage::PullReply { origin, since_height, deltas } => {
                 let Some(buffer) = context.buffers.get_mut(origin.index()) else { return };
@@ -116,14 +109,14 @@ impl Leader {
         let sender = self.scan_senders.get_mut(&key);
         if !sender.is_some_and(|sender| sender.handle_request(now_ms, request)) {
             let message = RegionMessage::ScanAbort(request.scan);
-            context.outbound.send_to_region(from, PriorityClass::Control, message);
+            context.outbox.send_to_region(from, Lane::Control, message);
         }
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         self.scan_senders.retain(|_, sender| !sender.is_expired(context.now_ms));
         for sender in self.scan_senders.values_mut() {
-            sender.poll(context.now_ms, context.outbound);
+            sender.poll(context.now_ms, context.outbox);
         }
         self.coordinator.poll(context, view);
     }
@@ -134,7 +127,7 @@ impl Leader {
     }
 }
 
-fn respond_to_pull(
+fn answer_pull(
     context: &mut Context,
     requester: RegionId,
     origin: RegionId,
@@ -144,8 +137,8 @@ fn respond_to_pull(
     let Some(buffer) = context.buffers.get(origin.index()) else { return };
     let deltas: Vec<_> = buffer.get_chain(since_height, max_height).into_iter().cloned().collect();
     let is_small =
-        deltas.iter().map(Delta::get_byte_count).sum::<usize>() <= MAX_CONTROL_CLASS_BYTES;
-    let priority_class = if is_small { PriorityClass::Control } else { PriorityClass::Background };
+        deltas.iter().map(Delta::get_byte_count).sum::<usize>() <= MAX_CONTROL_LANE_BYTES;
+    let lane = if is_small { Lane::Control } else { Lane::Background };
     let message = RegionMessage::PullReply { origin, since_height, deltas };
-    context.outbound.send_to_region(requester, priority_class, message);
+    context.outbox.send_to_region(requester, lane, message);
 }

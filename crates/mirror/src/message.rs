@@ -2,36 +2,26 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, PriorityClass, ProtocolVersion, RegionId};
+use zledger_types::{Lane, RegionId};
 
 use crate::MirrorOutput;
 use crate::change_buffer::Delta;
 use crate::chunk::Chunk;
-use crate::store::PinnedHead;
 use crate::target::Target;
 
 /// The wire format.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    Status(MirrorReplicaStatus),
-    MirrorReplica(MirrorReplicaMessage),
+    Status(HolderStatus),
+    Holder(HolderMessage),
     Region(RegionMessage),
     /// From a replica that holds no mirror to its leader, periodically.
     Standby,
     Assignment(Assignment),
-    CopyRequest(CopyRequest),
-    CopyReply(CopyReply),
 }
 
 impl Format for Message {
     const TAG: Tag = Tag::MirrorMessage;
-
-    fn get_version(&self) -> ProtocolVersion {
-        match self {
-            Self::CopyRequest(_) | Self::CopyReply(_) => ProtocolVersion::V2,
-            _ => ProtocolVersion::V1,
-        }
-    }
 }
 
 /// An id that increases within one region, across leaders.
@@ -49,12 +39,12 @@ impl SessionId {
     }
 }
 
-/// From a mirror replica to its leader, periodically and after each change.
+/// From a holder to its leader, periodically and after each change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MirrorReplicaStatus {
+pub struct HolderStatus {
     /// The number of the last target received, or 0.
     pub target_number: u64,
-    /// The checkpoints that the mirror replica has durably.
+    /// The checkpoints that the holder has durably.
     pub checkpoints: Vec<u64>,
     /// Indexed by region.
     pub origins: Vec<OriginStatus>,
@@ -67,50 +57,32 @@ pub struct Assignment {
     /// Increases within a term.
     pub sequence: u64,
     /// The responsive replicas that hold mirrors, or are to begin.
-    pub mirror_replicas: Vec<u8>,
+    pub holders: Vec<u8>,
     /// The replicas that are to delete theirs.
     pub removed: Vec<u8>,
 }
 
-/// A mirror replica's progress on one origin.
+/// A holder's progress on one origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginStatus {
-    /// The highest height whose accounts the mirror replica has exactly.
+    /// The highest height whose accounts the holder has exactly.
     pub height: u64,
     /// The scan in progress, and the number of its chunks that are written.
     pub scan: Option<(SessionId, u64)>,
 }
 
-/// From a leader to a mirror replica.
+/// From a leader to a holder.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum MirrorReplicaMessage {
+pub enum HolderMessage {
     Target(Target),
     Delta { origin: RegionId, delta: Delta },
     ScanChunk { origin: RegionId, chunk: ScanChunk },
 }
 
-/// Asks another mirror replica for the next accounts of `origin` at `checkpoint`, in the order of
-/// ids.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CopyRequest {
-    pub origin: RegionId,
-    pub checkpoint: u64,
-    pub after_id: Option<AccountId>,
-}
-
-/// A mirror replica that lacks the checkpoint sends none.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CopyReply {
-    pub request: CopyRequest,
-    pub head: PinnedHead,
-    pub accounts: Chunk,
-    pub is_last: bool,
-}
-
 /// From one region's leader to another's.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RegionMessage {
-    /// The sender's changes at one signing point.
+    /// The sender's changes at one seal.
     Push(Delta),
     /// Asks for the buffered changes of `origin`, which need not be the receiver.
     Pull { origin: RegionId, since_height: u64, max_height: u64 },
@@ -135,7 +107,7 @@ pub struct ScanRequest {
     pub source: Option<SessionId>,
     /// The number of consecutive chunks that need no retransmission.
     pub received_count: u64,
-    /// The number of chunks that the mirror replicas have written, which advances the window.
+    /// The number of chunks that the holders have written, which advances the window.
     pub written_count: u64,
 }
 
@@ -155,36 +127,30 @@ pub struct ScanChunk {
 
 /// Collects outputs until the next poll.
 #[derive(Default)]
-pub struct MirrorOutputs(pub Vec<MirrorOutput>);
+pub struct Outbox(pub Vec<MirrorOutput>);
 
-impl MirrorOutputs {
-    pub fn send_to_replica(&mut self, replica: u8, message: &Message) {
-        self.0.push(MirrorOutput::SendToReplica(replica, message.encode().into()));
+impl Outbox {
+    pub fn send_to_holder(&mut self, holder: u8, message: HolderMessage) {
+        self.0.push(MirrorOutput::SendToReplica(holder, Message::Holder(message).encode().into()));
     }
 
-    pub fn send_to_mirror_replica(&mut self, mirror_replica: u8, message: MirrorReplicaMessage) {
-        self.send_to_replica(mirror_replica, &Message::MirrorReplica(message));
-    }
-
-    pub fn send_to_leader(&mut self, leader: u8, status: MirrorReplicaStatus) {
-        self.send_to_replica(leader, &Message::Status(status));
+    pub fn send_to_leader(&mut self, leader: u8, status: HolderStatus) {
+        self.0.push(MirrorOutput::SendToReplica(leader, Message::Status(status).encode().into()));
     }
 
     pub fn send_standby(&mut self, leader: u8) {
-        self.send_to_replica(leader, &Message::Standby);
+        self.0.push(MirrorOutput::SendToReplica(leader, Message::Standby.encode().into()));
     }
 
     pub fn send_assignment(&mut self, replica: u8, assignment: Assignment) {
-        self.send_to_replica(replica, &Message::Assignment(assignment));
+        self.0.push(MirrorOutput::SendToReplica(
+            replica,
+            Message::Assignment(assignment).encode().into(),
+        ));
     }
 
-    pub fn send_to_region(
-        &mut self,
-        region: RegionId,
-        priority_class: PriorityClass,
-        message: RegionMessage,
-    ) {
+    pub fn send_to_region(&mut self, region: RegionId, lane: Lane, message: RegionMessage) {
         let payload = Message::Region(message).encode().into();
-        self.0.push(MirrorOutput::SendToRegion(region, priority_class, payload));
+        self.0.push(MirrorOutput::SendToRegion(region, lane, payload));
     }
 }

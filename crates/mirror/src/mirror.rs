@@ -6,25 +6,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_storage::Disk;
 use zledger_types::encoding::Format;
-use zledger_types::view::RegionView;
-use zledger_types::{Account, AccountChanges, Control, Genesis, Now, PriorityClass, RegionId};
+use zledger_types::{Account, AccountChanges, Control, Genesis, Lane, Now, RegionId, RegionView};
 
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::epochs::find_start_height;
-use crate::leader::{Context, Leader, MAX_CONTROL_CLASS_BYTES};
-use crate::message::{Assignment, Message, MirrorOutputs, RegionMessage};
-use crate::mirror_replica::MirrorReplica;
+use crate::holder::Holder;
+use crate::leader::{Context, Leader, MAX_CONTROL_LANE_BYTES};
+use crate::message::{Assignment, Message, Outbox, RegionMessage};
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
-/// After a disk error, the mirror replica pauses for this long and then reopens its files.
+/// After a disk error, the holder pauses for this long and then reopens its files.
 const REOPEN_DELAY_MS: u64 = 2000;
 const STANDBY_INTERVAL_MS: u64 = 500;
 
-/// Identifies the replica and its region's mirror replicas.
+/// Identifies the replica and its region's holders.
 #[derive(Clone, Debug)]
 pub struct MirrorConfig {
     /// The trust root.
@@ -33,17 +31,12 @@ pub struct MirrorConfig {
     pub region: RegionId,
     /// The replica's index.
     pub replica: u8,
-    /// The least number of replicas that hold mirrors, at first those with the lowest indexes.
-    /// Usually 3, or the replica count if that is lower.
-    pub mirror_replica_count: u8,
+    /// The number of replicas that hold mirrors, at first those with the lowest indexes. Usually
+    /// 3, or the replica count if that is lower.
+    pub holder_count: u8,
 }
 
 impl MirrorConfig {
-    /// Returns how many of `member_count` replicas hold mirrors: more than the largest minority.
-    pub(crate) fn count_mirror_replicas(&self, member_count: usize) -> usize {
-        member_count.div_ceil(2).max(self.mirror_replica_count.into())
-    }
-
     /// Iterates over the other regions.
     pub(crate) fn iter_origins(&self) -> impl Iterator<Item = RegionId> {
         self.genesis.region_ids().filter(|&region| region != self.region)
@@ -54,7 +47,7 @@ impl MirrorConfig {
 pub struct AccountScan {
     /// As requested.
     pub since_height: u64,
-    /// The height of a signing point.
+    /// The height of a seal.
     pub height: u64,
     /// The values at `height` of at least the accounts that changed after `since_height`, each
     /// once, in any order.
@@ -67,10 +60,10 @@ pub enum MirrorOutput {
     /// Send up to 1 MiB to another replica of this region. It may be lost.
     SendToReplica(u8, Bytes),
     /// Send up to 4 MiB to another region's leader, by any route. It may be lost.
-    SendToRegion(RegionId, PriorityClass, Bytes),
+    SendToRegion(RegionId, Lane, Bytes),
     /// Propose a command. Only the leader does.
     Propose(Control),
-    /// Call [`Mirror::handle_scan`] once, at the next signing point.
+    /// Call [`Mirror::handle_scan`] once, at the next seal.
     RequestScan {
         /// See [`AccountScan::since_height`].
         since_height: u64,
@@ -88,36 +81,32 @@ pub struct Mirror {
     buffers: Vec<ChangeBuffer>,
     leader_replica: Option<u8>,
     leader: Option<Leader>,
-    mirror_replica: Option<MirrorReplica>,
-    /// Set while this replica is a mirror replica whose store is not open.
+    holder: Option<Holder>,
+    /// Set while this replica is a holder whose store is not open.
     open_store_at_ms: Option<u64>,
     /// The term and sequence of the last assignment.
     assignment_id: (u64, u64),
     next_standby_ms: u64,
-    outbound: MirrorOutputs,
+    outbox: Outbox,
 }
 
 impl Mirror {
-    /// Opens the files in `disk` whose names start with `mirror-`, and discards corrupted ones.
+    /// Opens the files in `disk` whose names start with `mirror-`, and discards damaged ones.
     /// Fails only if `config` is invalid.
     pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> io::Result<(Self, MirrorReader)> {
         let regions = config.genesis.regions();
         let replica_count = regions.get(config.region.index()).map_or(0, |r| r.replica_keys.len());
-        if !(1..=replica_count).contains(&config.mirror_replica_count.into()) {
+        if !(1..=replica_count).contains(&config.holder_count.into()) {
             let message = format!(
                 "holder_count is {}; expected 1 to {replica_count}, the replica count of region {}",
-                config.mirror_replica_count, config.region
+                config.holder_count, config.region
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let mirror_replica_count = config.count_mirror_replicas(replica_count) as u8;
-        let is_mirror_replica = regions.len() > 1
-            && (config.replica < mirror_replica_count || Store::has_files(&*disk).unwrap_or(false));
+        let is_holder = regions.len() > 1
+            && (config.replica < config.holder_count || Store::has_files(&*disk).unwrap_or(false));
         let reader = MirrorReader::default();
-        reader.publish_mirror_replicas(order_mirror_replicas(
-            (0..mirror_replica_count).collect(),
-            config.replica,
-        ));
+        reader.publish_holders((0..config.holder_count).collect());
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
@@ -128,23 +117,20 @@ impl Mirror {
             backlog: BacklogMonitor::default(),
             leader_replica: None,
             leader: None,
-            mirror_replica: None,
-            open_store_at_ms: is_mirror_replica.then_some(0),
+            holder: None,
+            open_store_at_ms: is_holder.then_some(0),
             assignment_id: (0, 0),
             next_standby_ms: 0,
-            outbound: MirrorOutputs::default(),
+            outbox: Outbox::default(),
         };
-        mirror.poll_mirror_replica(0);
+        mirror.poll_holder(0);
         let reader = mirror.reader.clone();
         Ok((mirror, reader))
     }
 
-    /// Call at every signing point, and when the latest or the readable checkpoint changes.
+    /// Call at every seal, and when the latest or the readable checkpoint changes.
     pub fn handle_view(&mut self, now: Now, view: Arc<RegionView>) {
         self.backlog.handle_view(now.monotonic_ms(), self.config.region, &view);
-        for origin in self.config.iter_origins() {
-            self.buffers[origin.index()].set_start_height(find_start_height(&view, origin));
-        }
         self.view = Some(view);
     }
 
@@ -156,17 +142,17 @@ impl Mirror {
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
     }
 
-    /// Call at every signing point, on every replica.
+    /// Call at every seal, on every replica.
     pub fn handle_changes(&mut self, changes: Arc<AccountChanges>) {
         if !self.has_origins() {
             return;
         }
         // Changes that are too large leave a gap in the buffer, which a scan covers.
         let Some(delta) = Delta::encode(changes) else { return };
-        if self.leader.is_some() && delta.get_byte_count() <= MAX_CONTROL_CLASS_BYTES {
+        if self.leader.is_some() && delta.get_byte_count() <= MAX_CONTROL_LANE_BYTES {
             for region in self.config.iter_origins() {
                 let message = RegionMessage::Push(delta.clone());
-                self.outbound.send_to_region(region, PriorityClass::Control, message);
+                self.outbox.send_to_region(region, Lane::Control, message);
             }
         }
         self.buffers[self.config.region.index()].insert(delta);
@@ -187,9 +173,9 @@ impl Mirror {
                     leader.handle_status(context, from, status);
                 });
             }
-            Ok(Message::MirrorReplica(message)) => {
-                if let Some(mirror_replica) = &mut self.mirror_replica {
-                    mirror_replica.handle_message(message);
+            Ok(Message::Holder(message)) => {
+                if let Some(holder) = &mut self.holder {
+                    holder.handle_message(message);
                 }
             }
             Ok(Message::Standby) => {
@@ -201,20 +187,6 @@ impl Mirror {
                 self.handle_assignment(assignment);
             }
             Ok(Message::Assignment(_)) => {}
-            Ok(Message::CopyRequest(request)) => {
-                if let Some(reply) = self
-                    .mirror_replica
-                    .as_ref()
-                    .and_then(|replica| replica.respond_to_copy_request(request))
-                {
-                    self.outbound.send_to_replica(from, &Message::CopyReply(reply));
-                }
-            }
-            Ok(Message::CopyReply(reply)) => {
-                if let Some(mirror_replica) = &mut self.mirror_replica {
-                    mirror_replica.handle_copy_reply(reply);
-                }
-            }
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -233,17 +205,17 @@ impl Mirror {
         }
     }
 
-    /// Limits the disk writes of this replica's present mirror replica, if it has one.
+    /// Limits the disk writes of this replica's present holder, if it has one.
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
-        if let Some(mirror_replica) = &mut self.mirror_replica {
-            mirror_replica.set_write_rate(bytes_per_second);
+        if let Some(holder) = &mut self.holder {
+            holder.set_write_rate(bytes_per_second);
         }
     }
 
     /// Does a bounded step of work. Call after inputs, and about every 10 ms. Disk errors are
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
-        self.poll_mirror_replica(now.monotonic_ms());
+        self.poll_holder(now.monotonic_ms());
         self.poll_standby(now.monotonic_ms());
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
@@ -257,7 +229,7 @@ impl Mirror {
     /// Returns whether a scan or a large merge is in progress or waiting.
     pub fn has_background_work(&self) -> bool {
         self.leader.as_ref().is_some_and(Leader::has_background_work)
-            || self.mirror_replica.as_ref().is_some_and(MirrorReplica::has_background_work)
+            || self.holder.as_ref().is_some_and(Holder::has_background_work)
     }
 
     fn has_origins(&self) -> bool {
@@ -270,7 +242,7 @@ impl Mirror {
             now_ms: now.monotonic_ms(),
             config: &self.config,
             buffers: &mut self.buffers,
-            outbound: &mut self.outbound,
+            outbox: &mut self.outbox,
             should_defer: self.backlog.should_defer(now.monotonic_ms()),
         };
         action(leader, &mut context);
@@ -278,89 +250,68 @@ impl Mirror {
 
     fn handle_assignment(
         &mut self,
-        Assignment { term, sequence, mirror_replicas, removed }: Assignment,
+        Assignment { term, sequence, mut holders, removed }: Assignment,
     ) {
         if (term, sequence) <= self.assignment_id {
             return;
         }
         self.assignment_id = (term, sequence);
-        let is_mirror_replica = self.mirror_replica.is_some() || self.open_store_at_ms.is_some();
-        if !is_mirror_replica && mirror_replicas.contains(&self.config.replica) {
+        let is_holder = self.holder.is_some() || self.open_store_at_ms.is_some();
+        if !is_holder && holders.contains(&self.config.replica) {
             tracing::info!("this replica replaces a mirror holder");
             self.open_store_at_ms = Some(0);
-        } else if is_mirror_replica && removed.contains(&self.config.replica) {
+        } else if is_holder && removed.contains(&self.config.replica) {
             tracing::info!("other replicas hold the mirrors; removing this replica's");
-            (self.mirror_replica, self.open_store_at_ms) = (None, None);
+            (self.holder, self.open_store_at_ms) = (None, None);
             if let Err(error) = Store::remove_files(&*self.disk, &self.reader) {
                 tracing::warn!(%error, "the mirror's files stay until the next start");
             }
         }
-        // A new leader has not yet heard from every mirror replica.
-        let mut previous = self.reader.list_mirror_replicas();
-        previous.retain(|mirror_replica| {
-            !mirror_replicas.contains(mirror_replica) && !removed.contains(mirror_replica)
-        });
-        let mut mirror_replicas = order_mirror_replicas(mirror_replicas, self.config.replica);
-        mirror_replicas.extend(previous);
-        if let Some(view) = &self.view {
-            mirror_replicas.truncate(
-                self.config.count_mirror_replicas(view.membership.get_current().members.len()),
-            );
-        }
-        self.reader.publish_mirror_replicas(mirror_replicas);
+        // A new leader has not yet heard from every holder.
+        let mut previous = self.reader.list_holders();
+        previous.retain(|holder| !holders.contains(holder) && !removed.contains(holder));
+        holders.extend(previous);
+        holders.truncate(self.config.holder_count.into());
+        self.reader.publish_holders(holders);
     }
 
     fn poll_standby(&mut self, now_ms: u64) {
-        let is_standby = self.mirror_replica.is_none() && self.open_store_at_ms.is_none();
+        let is_standby = self.holder.is_none() && self.open_store_at_ms.is_none();
         if let Some(leader) = self.leader_replica.filter(|_| is_standby && self.has_origins())
             && now_ms >= self.next_standby_ms
         {
             self.next_standby_ms = now_ms + STANDBY_INTERVAL_MS;
-            self.outbound.send_standby(leader);
+            self.outbox.send_standby(leader);
         }
     }
 
-    fn poll_mirror_replica(&mut self, now_ms: u64) {
-        if let Err(error) = self.run_mirror_replica_step(now_ms) {
+    fn poll_holder(&mut self, now_ms: u64) {
+        if let Err(error) = self.run_holder_step(now_ms) {
             tracing::warn!(%error, retry_ms = REOPEN_DELAY_MS, "the mirror's disk access failed");
-            self.mirror_replica = None;
+            self.holder = None;
             self.open_store_at_ms = Some(now_ms + REOPEN_DELAY_MS);
         }
     }
 
-    fn run_mirror_replica_step(&mut self, now_ms: u64) -> io::Result<()> {
+    fn run_holder_step(&mut self, now_ms: u64) -> io::Result<()> {
         if self.open_store_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
             let store = Store::open(&self.config, &self.disk, self.reader.clone())?;
-            self.mirror_replica = Some(MirrorReplica::new(store, &self.config));
+            self.holder = Some(Holder::new(store, self.buffers.len()));
         }
-        let Some(mirror_replica) = &mut self.mirror_replica else { return Ok(()) };
+        let Some(holder) = &mut self.holder else { return Ok(()) };
         let readable_checkpoint = self.view.as_ref().map_or(0, |view| view.readable_checkpoint);
-        let should_defer = self.backlog.should_defer(now_ms);
-        for (origin, buffer) in self.buffers.iter().enumerate() {
-            mirror_replica.discard_origin_below(origin, buffer.start_height());
-        }
-        mirror_replica.run_step(now_ms, readable_checkpoint, should_defer)?;
-        if !should_defer {
-            for (number, request) in mirror_replica.poll_copy_requests(now_ms, readable_checkpoint)
-            {
-                let mut peers = self.reader.list_mirror_replicas();
-                peers.retain(|&peer| peer != self.config.replica);
-                if let Some(&peer) = peers.get(number % peers.len().max(1)) {
-                    self.outbound.send_to_replica(peer, &Message::CopyRequest(request));
-                }
-            }
-        }
+        holder.run_step(now_ms, readable_checkpoint, self.backlog.should_defer(now_ms))?;
         if let Some(leader) = self.leader_replica
-            && let Some(status) = mirror_replica.poll_status(now_ms)
+            && let Some(status) = holder.poll_status(now_ms)
         {
-            self.outbound.send_to_leader(leader, status);
+            self.outbox.send_to_leader(leader, status);
         }
         Ok(())
     }
 
     /// Moves the outbox to `outputs`, except that messages to this replica are delivered.
     fn flush_outbox(&mut self, now: Now, outputs: &mut Vec<MirrorOutput>) {
-        for output in std::mem::take(&mut self.outbound.0) {
+        for output in std::mem::take(&mut self.outbox.0) {
             match output {
                 MirrorOutput::SendToReplica(to, payload) if to == self.config.replica => {
                     self.handle_replica_message(now, to, payload);
@@ -369,13 +320,4 @@ impl Mirror {
             }
         }
     }
-}
-
-/// Returns `mirror_replicas` in the order in which `replica` asks them. It comes first if it is
-/// one, and the other replicas spread their reads.
-fn order_mirror_replicas(mut mirror_replicas: Vec<u8>, replica: u8) -> Vec<u8> {
-    let own_index = mirror_replicas.iter().position(|&mirror_replica| mirror_replica == replica);
-    let first_index = own_index.unwrap_or(usize::from(replica) % mirror_replicas.len().max(1));
-    mirror_replicas.rotate_left(first_index);
-    mirror_replicas
 }

@@ -1,11 +1,10 @@
-//! Reads from any thread, against the state that the mirror replica last published.
+//! Reads from any thread, against the state that the holder last published.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use zledger_types::AccountId;
-use zledger_types::service::RemoteAccount;
+use zledger_types::{AccountId, RemoteAccount};
 
 use crate::store::Contents;
 
@@ -20,7 +19,7 @@ pub struct MirrorCursor {
 #[derive(Clone, Default)]
 pub struct MirrorReader {
     contents: Arc<RwLock<Arc<Contents>>>,
-    mirror_replicas: Arc<RwLock<Vec<u8>>>,
+    holders: Arc<RwLock<Vec<u8>>>,
 }
 
 impl MirrorReader {
@@ -28,8 +27,8 @@ impl MirrorReader {
     /// The caller must have obtained `readable_checkpoint` through a linearizable read. At
     /// checkpoint 0 no account exists.
     ///
-    /// Returns `None` if this replica cannot answer, and the caller then asks another mirror
-    /// replica. That includes a corrupted file, which is then discarded and rebuilt.
+    /// Returns `None` if this replica cannot answer, and the caller then asks another holder. That
+    /// includes a damaged file, which is then discarded and rebuilt.
     pub fn read(
         &self,
         id: AccountId,
@@ -40,12 +39,12 @@ impl MirrorReader {
         if number == 0 {
             return Ok(Some(RemoteAccount { account: None, checkpoint: 0, as_of_ms: 0 }));
         }
-        contents.read_account(id, number)
+        Ok(contents.read_account(id, number))
     }
 
-    /// Returns the replicas that the leader last named as mirror replicas.
-    pub fn list_mirror_replicas(&self) -> Vec<u8> {
-        self.mirror_replicas.read().clone()
+    /// Returns the replicas that the leader last named as holders.
+    pub fn list_holders(&self) -> Vec<u8> {
+        self.holders.read().clone()
     }
 
     /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is
@@ -60,11 +59,11 @@ impl MirrorReader {
             return Ok(Some(0));
         };
         cursor.page_index += 1;
-        layer.verify_page(page).inspect_err(|error| layer.mark_corrupted(error)).map(Some)
+        layer.verify_page(page).inspect_err(|error| layer.mark_damaged(error)).map(Some)
     }
 
-    pub(crate) fn publish_mirror_replicas(&self, mirror_replicas: Vec<u8>) {
-        *self.mirror_replicas.write() = mirror_replicas;
+    pub(crate) fn publish_holders(&self, holders: Vec<u8>) {
+        *self.holders.write() = holders;
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

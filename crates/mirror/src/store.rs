@@ -1,11 +1,9 @@
-//! A mirror replica's disk state: one stack of layers per origin, and the checkpoints pinned in
-//! them.
+//! A holder's disk state: one stack of layers per origin, and the checkpoints pinned in them.
 //!
 //! Changes take effect in memory, and become durable together in [`Store::commit`]. After an I/O
 //! error the store must be dropped and opened again.
 
 mod contents;
-mod copy;
 mod files;
 mod layer;
 mod manifest;
@@ -17,8 +15,8 @@ use std::sync::Arc;
 use zledger_storage::Disk;
 use zledger_types::Hash;
 
-use self::contents::PinnedCheckpoint;
-pub use self::contents::{Contents, PinnedHead};
+pub use self::contents::Contents;
+use self::contents::{PinnedCheckpoint, PinnedHead};
 use self::files::FileSet;
 use self::layer::Layer;
 pub use self::layer::LayerWriter;
@@ -49,7 +47,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Loads the latest manifest, without the layers that are corrupted or missing.
+    /// Loads the latest manifest, without the layers that are damaged or missing.
     pub fn open(
         config: &MirrorConfig,
         disk: &Arc<dyn Disk>,
@@ -155,7 +153,7 @@ impl Store {
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {
             return Ok(());
         }
-        if checkpoints.len() >= MAX_PINNED_CHECKPOINTS {
+        if checkpoints.len() == MAX_PINNED_CHECKPOINTS {
             // The first one may be the readable checkpoint.
             checkpoints.remove(1);
         }
@@ -187,30 +185,17 @@ impl Store {
     }
 
     /// Discards each layer that failed a read, together with the layers above it.
-    pub fn discard_corrupted_layers(&mut self) {
+    pub fn discard_damaged_layers(&mut self) {
         for origin in 0..self.heights.len() {
-            if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_corrupted())
-            {
-                self.discard_layers(origin, index);
+            if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_damaged()) {
+                self.contents.truncate(origin, index);
+                self.heights[origin] = self.contents.get_top_height(origin);
+                self.merge = None;
+                self.files.close_shared_file();
+                self.is_dirty = true;
+                self.reader.publish(self.contents.clone());
             }
         }
-    }
-
-    /// Discards the copy of `origin` if it is not empty, and its height is below `start_height`.
-    pub fn discard_origin_below(&mut self, origin: usize, start_height: u64) {
-        if (1..start_height).contains(&self.heights[origin]) {
-            self.discard_layers(origin, 0);
-        }
-    }
-
-    /// Discards the layers of `origin` from `index` on.
-    fn discard_layers(&mut self, origin: usize, index: usize) {
-        self.contents.truncate(origin, index);
-        self.heights[origin] = self.contents.get_top_height(origin);
-        self.merge = None;
-        self.files.close_shared_file();
-        self.is_dirty = true;
-        self.reader.publish(self.contents.clone());
     }
 
     /// Merges one chunk. Returns `false` if no merge is due.
@@ -222,12 +207,12 @@ impl Store {
             self.merge = Some(Merge::new(plan, &self.contents, writer));
         }
         if let Some(merge) = &mut self.merge {
-            let chunk = merge.accounts.read_chunk();
+            let chunk = merge.read_chunk();
             pacer.charge(&chunk);
             merge.writer.append(&chunk)?;
         }
-        self.discard_corrupted_layers();
-        let finished = self.merge.take_if(|merge| merge.accounts.is_finished());
+        self.discard_damaged_layers();
+        let finished = self.merge.take_if(|merge| merge.is_finished());
         if let Some((plan, writer)) = finished.map(Merge::into_output) {
             let layers = &mut self.contents.layers[plan.origin];
             let merged = writer.finish(layers[plan.layers.end - 1].height())?;

@@ -1,12 +1,9 @@
 //! The part of a checkpoint that mirrors need.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::view::RegionView;
-use zledger_types::{Checkpoint, RegionId};
+use zledger_types::{Checkpoint, RegionView};
 
-use crate::epochs::is_epoch_pending;
-
-/// A checkpoint that mirror replicas are to reach.
+/// A checkpoint that holders are to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub number: u64,
@@ -21,7 +18,7 @@ pub struct TargetHead {
     pub accounts_height: u64,
     pub height: u64,
     pub time_ms: u64,
-    /// Whether a mirror replica that lacks this head pins the checkpoint without it.
+    /// Whether a holder that lacks this head pins the checkpoint without it.
     pub is_optional: bool,
 }
 
@@ -34,7 +31,7 @@ impl TargetHead {
 
 impl Target {
     pub fn new(checkpoint: &Checkpoint, view: &RegionView) -> Self {
-        let heads = (0..).map(RegionId).zip(&checkpoint.cut.0).map(|(origin, certified)| {
+        let heads = checkpoint.cut.0.iter().zip(&view.peers).map(|(certified, peer)| {
             let head =
                 certified.as_ref().map_or_else(TargetHead::default, |certified| TargetHead {
                     accounts_height: certified.head.accounts_height,
@@ -42,8 +39,7 @@ impl Target {
                     time_ms: certified.head.time_ms,
                     is_optional: false,
                 });
-            let is_stopped = view.peers[origin.index()].alarm.is_some();
-            (!is_stopped && !is_epoch_pending(view, origin)).then_some(head)
+            peer.alarm.is_none().then_some(head)
         });
         Self { number: checkpoint.number, heads: heads.collect() }
     }

@@ -4,12 +4,10 @@ use std::io;
 
 use bytes::Bytes;
 use zledger_consensus::WriteBatch;
-use zledger_types::service::DetourPolicy;
-use zledger_types::{Now, PriorityClass, RegionId};
+use zledger_types::{Lane, Now, RegionId};
 
 use crate::{
-    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput,
-    PeerMessage, ReadClass, ReadJob,
+    CallInput, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, SnapshotJob,
 };
 
 /// A state machine with one input queue. An error from either method stops the replica: the
@@ -41,17 +39,11 @@ pub trait Ports {
     /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);
 
-    /// Replaces the rejoin watermark, which must survive a process crash but not a reboot.
-    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()>;
+    /// Replaces the rejoin marker, which must survive a process crash but not a reboot.
+    fn store_marker(&self, marker: &[u8]) -> io::Result<()>;
 
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;
-
-    /// Starts `job` where it may wait for the disk, and sends the effect that it returns. A driver
-    /// without threads leaves it to [`CallActor`](crate::CallActor).
-    fn spawn_read(&self, _class: ReadClass, job: ReadJob) {
-        self.send(CallInput::Run(job));
-    }
 
     /// Returns whether the client of the request that the calling task handles has gone.
     fn is_request_cancelled() -> bool {
@@ -82,9 +74,7 @@ pub enum WanCommand {
     /// Close all sessions.
     Deactivate,
     /// Send a message, or drop it if there is no session.
-    Send(RegionId, PriorityClass, Bytes),
-    /// Replace the policy for the detour to the region. An activation resets it to the default.
-    SetDetour(RegionId, DetourPolicy),
+    Send(RegionId, Lane, Bytes),
 }
 
 macro_rules! define_effect {
@@ -103,20 +93,20 @@ macro_rules! define_effect {
 }
 
 define_effect! {
-    /// For [`ConsensusActor`](crate::ConsensusActor).
-    ConsensusActor(ConsensusInput),
-    /// For [`LogActor`](crate::LogActor).
+    /// For [`Node`](crate::Node).
+    Node(NodeInput),
+    /// For [`LogHost`](crate::LogHost).
     Log(WriteBatch),
     /// For [`Executor`](crate::Executor).
     Executor(ExecutorInput),
-    /// For [`GatewayActor`](crate::GatewayActor).
+    /// For [`GatewayHost`](crate::GatewayHost).
     Gateway(GatewayInput),
-    /// For [`MirrorActor`](crate::MirrorActor).
+    /// For [`MirrorHost`](crate::MirrorHost).
     Mirror(MirrorInput),
-    /// For [`CallActor`](crate::CallActor).
+    /// For [`CallHost`](crate::CallHost).
     Call(CallInput),
     /// For [`Maintenance`](crate::Maintenance).
-    Snapshot(MaintenanceInput),
+    Snapshot(SnapshotJob),
     /// For the replica of this region that has the index. It may be lost.
     Peer((u8, PeerMessage)),
     /// For the transport between regions.

@@ -7,28 +7,24 @@ use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
 use crate::calls::CallMessage;
-use crate::certifier::SignatureMessage;
-use crate::consensus_actor::ConsensusActorMessage;
+use crate::certifier::SealMessage;
+use crate::node::NodeMessage;
 use crate::repair::RepairMessage;
-use crate::{
-    CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput, SnapshotMessage, StateRootInput,
-};
+use crate::{CallInput, Effect, GatewayInput, MirrorInput, NodeInput};
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Consensus and forwarded requests.
-    ConsensusActor(ConsensusActorMessage),
+    Node(NodeMessage),
     /// Head signatures.
-    SigningPoint(SignatureMessage),
+    Seal(SealMessage),
     /// Mirror deltas.
     Mirror(Bytes),
     /// Reads that another replica must answer.
     Call(Box<CallMessage>),
-    /// Entries for a corrupted log.
+    /// Entries for a damaged log.
     Repair(RepairMessage),
-    /// State roots.
-    Snapshot(Box<SnapshotMessage>),
 }
 
 impl Format for PeerMessage {
@@ -36,13 +32,11 @@ impl Format for PeerMessage {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::ConsensusActor(message) => message.get_version(),
-            Self::SigningPoint(SignatureMessage::Detours(_)) => ProtocolVersion::V2,
-            Self::SigningPoint(_) => ProtocolVersion::V1,
+            Self::Node(message) => message.get_version(),
+            Self::Seal(_) => ProtocolVersion::V1,
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
-            Self::Snapshot(_) => ProtocolVersion::V2,
         }
     }
 }
@@ -51,12 +45,11 @@ impl PeerMessage {
     /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
     pub fn into_input(self, from: u8) -> Effect {
         match self {
-            Self::ConsensusActor(message) => ConsensusInput::Message(from, message).into(),
-            Self::SigningPoint(message) => GatewayInput::SigningPoint(message).into(),
+            Self::Node(message) => NodeInput::Message(from, message).into(),
+            Self::Seal(message) => GatewayInput::Seal(message).into(),
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
             Self::Repair(message) => CallInput::Repair(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
-            Self::Snapshot(message) => StateRootInput::Message(from, message).into(),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Fills the gaps of a corrupted log with entries from the other replicas.
+//! Fills the gaps of a damaged log with entries from the other replicas.
 //!
 //! This needs no leader, and a replica under repair also serves its intact entries. So a region in
-//! which every log is corrupted recovers, provided that each entry is intact somewhere.
+//! which every log is damaged recovers, provided that each entry is intact somewhere.
 //!
 //! A peer's entry equals the lost one if both replicas know it to be committed, or if the peer has
 //! the intact entry after the gap, by Raft's log matching property.
@@ -9,17 +9,14 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
 use zledger_storage::{LogRepair, RepairStep, Salvage};
 use zledger_types::ProtocolVersion;
 
-use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::message::find_entry_version;
-use crate::read_queue::{ReadClass, Requester};
 use crate::{PeerMessage, Ports};
 
 const MAX_REPLY_BYTES: u64 = 512 << 10;
@@ -61,22 +58,22 @@ pub struct Reply {
     /// Whether the sender leads in `next_term` or later, and so has every entry committed before.
     is_leader: bool,
     /// Whether the sender has all that it ever acknowledged, and knows no leader.
-    is_recovered_without_leader: bool,
+    is_proven_without_leader: bool,
     /// The region's voters, unless the sender is under repair too.
     voters: Vec<u8>,
 }
 
 /// Answers other replicas' requests, and runs this replica's repair if it has one.
-pub(crate) struct RepairActor {
+pub(crate) struct RepairHost {
     repair: Option<Box<LogRepair>>,
     gap: Option<Gap>,
-    /// The recovered peers without a leader that could not fill `gap`.
+    /// The proven peers without a leader that could not fill `gap`.
     lacking_peers: BTreeSet<u8>,
     peer: u8,
     request_timeout_at_us: u64,
 }
 
-impl RepairActor {
+impl RepairHost {
     pub fn new(repair: Option<Box<LogRepair>>) -> Self {
         Self {
             repair,
@@ -91,18 +88,20 @@ impl RepairActor {
         &mut self,
         from: u8,
         message: RepairMessage,
-        context: &Arc<Context>,
+        context: &Context,
         ports: &impl Ports,
     ) -> io::Result<()> {
         match message {
             RepairMessage::Request(gap) if gap.indexes.start > 0 && !gap.indexes.is_empty() => {
-                match &self.repair {
-                    Some(repair) => {
-                        let reply = read_from_salvage(repair.get_salvage(), &gap)?;
-                        ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
-                    }
-                    None => start_log_read(from, gap, context, ports),
-                }
+                let reply = match &self.repair {
+                    Some(repair) => read_from_salvage(repair.get_salvage(), &gap)?,
+                    None => match read_from_log(context, &gap) {
+                        // A leader has replaced the entries with fewer ones during the read.
+                        Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
+                        result => result?,
+                    },
+                };
+                ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
                 Ok(())
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
@@ -133,7 +132,9 @@ impl RepairActor {
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
-        let peers = context.list_known_peers();
+        let mut peers = context.heard_replicas.lock().clone();
+        peers.extend(0..context.replica_count().max(context.replica()));
+        peers.remove(&context.replica());
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
             ports.send((self.peer, PeerMessage::Repair(RepairMessage::Request(gap.clone()))));
@@ -155,7 +156,7 @@ impl RepairActor {
             commit_index,
             has_next_entry,
             is_leader,
-            is_recovered_without_leader,
+            is_proven_without_leader,
             voters,
         } = reply;
         let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
@@ -172,12 +173,11 @@ impl RepairActor {
             // The entries after the gap were not committed when that leader was elected, and may
             // exist nowhere else. The replica gives them up, and rejoins as one that is behind.
             self.finish_repair(true, context)
-        } else if is_recovered_without_leader && !has_next_entry && !is_next_committed {
+        } else if is_proven_without_leader && !has_next_entry && !is_next_committed {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
             self.lacking_peers.insert(from);
-            let lacking_count =
-                voters.iter().filter(|voter| self.lacking_peers.contains(voter)).count();
+            let lacking_count = voters.iter().filter(|it| self.lacking_peers.contains(it)).count();
             let is_half = 2 * lacking_count >= voters.len().max(1);
             if is_half { self.finish_repair(true, context) } else { Ok(()) }
         } else {
@@ -191,7 +191,7 @@ impl RepairActor {
             context.health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
         }
         repair.finish()?;
-        context.health.update_identity(|identity| identity.is_corrupted = false)?;
+        context.health.update_identity(|identity| identity.is_damaged = false)?;
         Err(io::Error::new(io::ErrorKind::Interrupted, "the log is repaired"))
     }
 }
@@ -203,30 +203,13 @@ fn read_from_salvage(salvage: &Salvage, gap: &Gap) -> io::Result<Reply> {
         commit_index: salvage.get_hard_state().commit_index,
         has_next_entry: salvage.find_intact_entry(gap.indexes.end) == Some(next_entry),
         is_leader: false,
-        is_recovered_without_leader: false,
+        is_proven_without_leader: false,
         voters: Vec::new(),
     })
 }
 
-/// Answers `peer` from a reader thread. Without an answer, it asks another replica.
-fn start_log_read(peer: u8, gap: Gap, context: &Arc<Context>, ports: &impl Ports) {
-    let class = ReadClass::select_for_log(&context.history.log, gap.indexes.start);
-    let job_context = context.clone();
-    let job = move || match read_from_log(&job_context, &gap) {
-        Ok(reply) => Some((peer, PeerMessage::Repair(RepairMessage::Reply(gap, reply))).into()),
-        // A leader has replaced the entries with fewer ones during the read.
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
-        Err(error) if is_archive_error(&error) => None,
-        Err(error) => {
-            job_context.health.record_failure(&error);
-            None
-        }
-    };
-    context.reads.try_start((class, Requester::Consensus), ports, job);
-}
-
 fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
-    let (status, history) = (context.consensus_actor.get().consensus, &context.history);
+    let (status, history) = (*context.consensus_status.lock(), &context.history);
     let Range { start, end } = gap.indexes;
     // The log may change during the read, so the next entry is checked before and after it.
     let had_next_entry = history.is_durable(end, gap.next_term)?;
@@ -238,7 +221,7 @@ fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
         is_leader: status.is_leader
             && status.term >= gap.next_term
             && status.durable_index >= status.term_start_index,
-        is_recovered_without_leader: status.is_recovered && status.leader.is_none(),
+        is_proven_without_leader: status.is_proven && status.leader.is_none(),
         voters: context.get_membership().get_current().list_voters().collect(),
     })
 }

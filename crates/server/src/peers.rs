@@ -11,7 +11,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_http::{HandshakeListener, PendingConnection};
-use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports};
+use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Listing, ProtocolVersion, RegionId};
 
@@ -35,7 +35,7 @@ use crate::queue::{Budget, Queued};
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A connection is not read while this much from its peer waits for the consensus actor.
+/// A connection is not read while this much from its peer waits for the node.
 const MAX_UNHANDLED_BYTES: usize = 16 << 20;
 const MAX_PENDING_HANDSHAKES: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -107,21 +107,17 @@ impl PeerIdentity {
     }
 }
 
-/// It is set when the peer's [`Dialer`] starts. Earlier messages are dropped.
-type FrameSender = Arc<OnceLock<mpsc::UnboundedSender<Frame>>>;
-
 /// The messages for one peer.
 pub(crate) struct PeerQueue {
-    frames: FrameSender,
+    frames: mpsc::UnboundedSender<Frame>,
     budget: Budget,
 }
 
 impl PeerQueue {
     pub fn send(&self, message: &PeerMessage) {
-        let Some(frames) = self.frames.get() else { return };
         let frame = message.encode();
         if let Some(charge) = self.budget.try_charge(frame.capacity()) {
-            _ = frames.send(Queued::new(frame, Some(charge)));
+            _ = self.frames.send(Queued::new(frame, Some(charge)));
         }
     }
 }
@@ -138,13 +134,6 @@ struct Dialer {
     frames: mpsc::UnboundedReceiver<Frame>,
 }
 
-/// The dialler of an index that has had no address, with the two ends that its start connects.
-struct IdleDialer {
-    dialer: Dialer,
-    sender: mpsc::UnboundedSender<Frame>,
-    queue: FrameSender,
-}
-
 #[derive(Clone)]
 struct Acceptor {
     tls: Arc<rustls::ServerConfig>,
@@ -158,7 +147,7 @@ struct Acceptor {
 
 /// The connections before they start.
 pub(crate) struct PeerNetwork {
-    dialers: Vec<IdleDialer>,
+    dialers: Vec<Dialer>,
     acceptor: Acceptor,
 }
 
@@ -180,14 +169,13 @@ impl PeerNetwork {
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
-            config.advertise.as_ref().map_or("", |endpoints| &endpoints.peer_address).into();
+            config.advertise.as_ref().map_or("", |it| &it.peer_address).into();
         for replica in 0..=u8::MAX {
             let (sender, frames) = mpsc::unbounded_channel();
-            let queue = FrameSender::default();
-            queues.push(PeerQueue { frames: queue.clone(), budget: Budget::new(MAX_QUEUED_BYTES) });
+            queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
-                let dialer = Dialer {
+                dialers.push(Dialer {
                     region,
                     authenticator: authenticator.clone(),
                     replica,
@@ -197,8 +185,7 @@ impl PeerNetwork {
                     server_name,
                     connector: connector.clone(),
                     frames,
-                };
-                dialers.push(IdleDialer { dialer, sender, queue });
+                });
             }
         }
         let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
@@ -216,25 +203,11 @@ impl PeerNetwork {
     /// Spawns the connection tasks on the current runtime.
     pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
         listener.set_nonblocking(true)?;
-        let (mut idle, mut directory) = (self.dialers, self.acceptor.directory.subscribe());
         tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
-        start_dialers(&mut idle, &directory.borrow_and_update(), ports);
-        let ports = ports.clone();
-        tokio::spawn(async move {
-            while directory.changed().await.is_ok() {
-                start_dialers(&mut idle, &directory.borrow_and_update(), &ports);
-            }
-        });
+        for dialer in self.dialers {
+            tokio::spawn(dialer.run(ports.clone()));
+        }
         Ok(())
-    }
-}
-
-/// Spawns each of `idle` whose replica has an address in `directory`.
-fn start_dialers(idle: &mut Vec<IdleDialer>, directory: &PeerDirectory, ports: &ServerPorts) {
-    let has_address = |idle: &mut IdleDialer| directory.get_address(idle.dialer.replica).is_some();
-    for IdleDialer { dialer, sender, queue } in idle.extract_if(.., has_address) {
-        queue.set(sender).expect("a dialler starts once");
-        tokio::spawn(dialer.run(ports.clone()));
     }
 }
 
@@ -270,7 +243,7 @@ impl Dialer {
         peer: &PeerIdentity,
         ports: &ServerPorts,
     ) {
-        ports.send(ConsensusInput::PeerVersion(self.replica, Some(version)));
+        ports.send(NodeInput::PeerVersion(self.replica, Some(version)));
         let (directory, authenticator) = (self.directory.clone(), self.authenticator.clone());
         let Err(error) = tokio::select! {
             biased;
@@ -278,7 +251,7 @@ impl Dialer {
             result = peer.wait_until_refused(directory, &authenticator) => result,
         };
         tracing::info!(self.replica, %error, "the connection to a replica ended");
-        ports.send(ConsensusInput::PeerVersion(self.replica, None));
+        ports.send(NodeInput::PeerVersion(self.replica, None));
         report_disconnection(self.replica, &error, ports);
     }
 
@@ -396,7 +369,7 @@ impl Acceptor {
             loop {
                 read_frame(&mut stream, &mut frame).await?;
                 match PeerMessage::decode(&frame)?.into_input(replica) {
-                    input @ Effect::ConsensusActor(_) => {
+                    input @ Effect::Node(_) => {
                         let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;
                         ports.send_charged(input, Some(charge));
                     }
@@ -418,7 +391,7 @@ impl Acceptor {
 /// The rotation of the leader's key must not look like its failure.
 fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
     if cause.kind() != io::ErrorKind::PermissionDenied {
-        ports.send(ConsensusInput::Disconnected(replica));
+        ports.send(NodeInput::Disconnected(replica));
     }
 }
 

@@ -1,13 +1,13 @@
-//! Faults that lose or corruption stored data, and the limit on how many a region suffers at once.
+//! Faults that lose or damage stored data, and the limit on how many a region suffers at once.
 
 use std::io;
 
-use zledger_consensus::{QuorumRule, RecoveryState, Tally};
+use zledger_consensus::{QuorumRule, Tally, Trust};
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Fault};
 use zledger_types::RegionId;
 
-use crate::InjectedBug;
+use crate::PlantedBug;
 use crate::coverage::Counter;
 use crate::disk::is_derived;
 use crate::faults::FaultStep;
@@ -17,42 +17,40 @@ use crate::world::{Event, World};
 
 impl World {
     /// Promotes the replicas of `region` that have rejoined.
-    pub fn update_recovery_state(&mut self, region: RegionId) {
+    pub fn update_trust(&mut self, region: RegionId) {
         for address in self.list_replicas(region) {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
-            let status =
-                machine.process.as_ref().map(|process| process.replica.service.get_status());
+            let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
             if status.is_some_and(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
             {
-                machine.recovery_state = RecoveryState::Recovered;
+                machine.trust = Trust::Proven;
             }
         }
     }
 
-    /// Returns whether the region, with `targets` lowered to `recovery_state`, has at most as many
-    /// corrupted disks as it could survive if none of them were detected. Unless its members
-    /// change, it must also remain a quorum without an attestation.
-    pub fn is_tolerable(&self, targets: &[Address], recovery_state: RecoveryState) -> bool {
-        let get_recovery_state = |address| {
-            let limit =
-                if targets.contains(&address) { recovery_state } else { RecoveryState::Recovered };
-            self.machines[address].recovery_state.min(limit)
+    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
+    /// disks as it could survive if none of them were detected. Unless its members change, it must
+    /// also remain a quorum without an attestation.
+    pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
+        let get_trust = |address| {
+            let limit = if targets.contains(&address) { trust } else { Trust::Proven };
+            self.machines[address].trust.min(limit)
         };
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
         if self.scenario.changes_members && self.is_safety_phase() {
             // Any set may be in effect. The smallest needs an intact disk, which can be attested.
-            let tally: Tally = self.list_replicas(region).map(get_recovery_state).collect();
-            return tally.data_lost_count
+            let tally: Tally = self.list_replicas(region).map(get_trust).collect();
+            return tally.behind_count
                 <= tolerated_rollbacks.min(self.scenario.min_voter_count - 1);
         }
         let voters = self.list_voters(region);
-        let live = voters.iter().copied().filter(|&voter| !self.machines[voter].is_retired);
-        let tally: Tally = live.map(get_recovery_state).collect();
-        tally.data_lost_count <= tolerated_rollbacks
+        let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);
+        let tally: Tally = live.map(get_trust).collect();
+        tally.behind_count <= tolerated_rollbacks
             && QuorumRule::new(voters.len() as u8, tolerated_rollbacks).is_quorum(tally)
     }
 
@@ -62,13 +60,13 @@ impl World {
 
     /// The power fails at once, or after a few more disk operations, which tears a procedure.
     pub fn begin_power_loss(&mut self, targets: &[Address]) -> bool {
-        if !self.is_tolerable(targets, RecoveryState::Unverified) {
+        if !self.is_tolerable(targets, Trust::Unverified) {
             return false;
         }
         let delay_us = self.random.choose_item(&[0, 20 * MILLISECOND_US, SECOND_US]);
         for &address in targets {
             let machine = &mut self.machines[address];
-            machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
+            machine.trust = machine.trust.min(Trust::Unverified);
             machine
                 .set_disk_fault(Some(Fault::FailAfter(self.random.draw_logarithmic(1..=64) - 1)));
             self.schedule_event(self.now_us + delay_us, Event::Fault(FaultStep::CutPower(address)));
@@ -84,7 +82,7 @@ impl World {
         }
     }
 
-    /// Without a restart, only the scrub or a read of old data finds the corruption.
+    /// Without a restart, only the scrub or a read of old data finds the damage.
     pub fn corrupt_disk(&mut self, address: Address) {
         for _ in 0..self.random.draw_uniform(1..=6) {
             self.flip_bits(address).expect("the disk has no injected error");
@@ -94,12 +92,10 @@ impl World {
         }
     }
 
-    /// Derived data may be corrupted on any number of replicas. Corruption to the log or the
-    /// identity can lose entries, and may be found at any later time, so it counts as a rollback
-    /// from now on.
+    /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
+    /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
     fn flip_bits(&mut self, address: Address) -> io::Result<()> {
-        let is_primary =
-            self.random.draw_bool(0.5) && self.is_tolerable(&[address], RecoveryState::DataLost);
+        let is_primary = self.random.draw_bool(0.5) && self.is_tolerable(&[address], Trust::Behind);
         let machine = &mut self.machines[address];
         let mut names = machine.disk.list()?;
         names.retain(|name| is_derived(name) != is_primary);
@@ -121,15 +117,15 @@ impl World {
         self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
         machine.has_flipped_bit = true;
         if is_primary {
-            (machine.has_corrupt_log, machine.recovery_state) = (true, RecoveryState::DataLost);
+            (machine.has_corrupt_log, machine.trust) = (true, Trust::Behind);
         }
         file.sync()
     }
 
     /// Stops the machine for a change of its disk, with or without a reboot, if that is tolerable.
     fn prepare_disk_change(&mut self, address: Address) -> bool {
-        self.update_recovery_state(address.region);
-        if !self.is_tolerable(&[address], RecoveryState::DataLost) {
+        self.update_trust(address.region);
+        if !self.is_tolerable(&[address], Trust::Behind) {
             return false;
         }
         if self.random.draw_bool(0.5) {
@@ -138,7 +134,7 @@ impl World {
             self.kill_process(address)
         }
         self.machines[address].set_disk_fault(None);
-        self.machines[address].recovery_state = RecoveryState::DataLost;
+        self.machines[address].trust = Trust::Behind;
         self.schedule_restart(address);
         true
     }
@@ -158,12 +154,12 @@ impl World {
         tracing::info!(%address, "restored a disk");
         let machine = &mut self.machines[address];
         machine.disk = backup.disk;
-        if self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk) {
-            machine.ports.0.watermark.replace(backup.watermark);
+        if self.planted.bug == Some(PlantedBug::VoteWithRestoredDisk) {
+            machine.ports.0.marker.replace(backup.marker);
         }
         self.coverage.count(Counter::DiskRestore);
         self.coverage
-            .count_if(machine.ports.0.watermark.borrow().is_none(), Counter::UndetectedRestore);
+            .count_if(machine.ports.0.marker.borrow().is_none(), Counter::UndetectedRestore);
         true
     }
 

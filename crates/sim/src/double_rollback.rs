@@ -3,7 +3,7 @@
 //! Only the wait for all voters protects the region then. So every replica starts within that wait,
 //! and the region has no other fault until both disks have rejoined.
 
-use zledger_consensus::RecoveryState;
+use zledger_consensus::Trust;
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
@@ -43,7 +43,7 @@ impl World {
     pub fn restore_two_disks(&mut self, restored: [Address; 2]) {
         let region = restored[0].region;
         let disks = restored.map(|address| self.machines[address].double_rollback_disk.take());
-        self.update_recovery_state(region);
+        self.update_trust(region);
         let ([Some(first), Some(second)], true) = (disks, self.are_disks_intact(region)) else {
             return;
         };
@@ -51,7 +51,7 @@ impl World {
         self.coverage.count(Counter::DoubleRollback);
         let replicas = Vec::from_iter(self.list_replicas(region));
         self.cut_paths(&replicas, &replicas, self.now_us);
-        let half_wait_us = self.scenario.settings.recovery_wait_ms * MILLISECOND_US / 2;
+        let half_wait_us = self.scenario.settings.unproven_wait_ms * MILLISECOND_US / 2;
         let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, half_wait_us]);
         for address in replicas {
             self.cut_power(address);
@@ -60,22 +60,20 @@ impl World {
         }
         for (address, disk) in restored.into_iter().zip([first, second]) {
             let machine = &mut self.machines[address];
-            (machine.disk, machine.recovery_state) = (disk, RecoveryState::DataLost);
+            (machine.disk, machine.trust) = (disk, Trust::Behind);
         }
     }
 
     /// Returns whether more disks of `region` have yet to rejoin than its quorum rule tolerates.
     pub fn has_double_rollback(&self, region: RegionId) -> bool {
         let replicas = self.list_replicas(region);
-        let data_lost_count = replicas
-            .filter(|&address| self.machines[address].recovery_state == RecoveryState::DataLost)
-            .count();
-        data_lost_count > self.scenario.settings.tolerated_rollbacks.into()
+        let behind_count = replicas.filter(|&it| self.machines[it].trust == Trust::Behind).count();
+        behind_count > self.scenario.settings.tolerated_rollbacks.into()
     }
 
     fn are_disks_intact(&self, region: RegionId) -> bool {
         self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
-            machine.recovery_state != RecoveryState::DataLost
+            machine.trust != Trust::Behind
                 && machine.disk_fault.is_none()
                 && !machine.has_flipped_bit
         })

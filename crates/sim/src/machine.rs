@@ -1,21 +1,19 @@
-//! What outlives a process: a machine's disk, watermark and clock. Also starts and ends processes.
+//! What outlives a process: a machine's disk, marker and clock. Also starts and ends processes.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
-use zledger_consensus::RecoveryState;
+use zledger_consensus::Trust;
 use zledger_replica::{DiskOrigin, Recovery, ReplicaConfig, format_directory};
 use zledger_storage::{Disk, Fault, MemoryDisk};
 use zledger_types::{Now, RegionId, Signer};
 
-use crate::InjectedBug;
+use crate::PlantedBug;
 use crate::check::{Verdict, fail};
 use crate::coverage::Counter;
 use crate::disk::ObservedDisk;
 use crate::faults::FaultStep;
-use crate::installation::classify_restart;
 use crate::members::MemoryKeyStore;
 use crate::process::{Process, Thread, VirtualPorts};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
@@ -33,18 +31,16 @@ impl fmt::Display for Address {
     }
 }
 
-/// A copy of a machine's disk, and its watermark at that time.
+/// A copy of a machine's disk, and its marker at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
-    pub watermark: Option<Vec<u8>>,
+    pub marker: Option<Vec<u8>>,
 }
 
 pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
-    /// See [`ObservedDisk::outbox_wait_count`].
-    pub outbox_wait_count: Arc<AtomicU64>,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
@@ -54,7 +50,7 @@ pub(crate) struct Machine {
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
-    pub recovery_state: RecoveryState,
+    pub trust: Trust,
     /// Whether the machine stays down until the permanent faults end.
     pub is_retired: bool,
     /// Whether the operator has asked for its removal, which may be committed at any later time.
@@ -70,13 +66,12 @@ impl Machine {
             keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
-            outbox_wait_count: Arc::default(),
             disk_fault: None,
             has_flipped_bit: false,
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
-            recovery_state: RecoveryState::Unverified,
+            trust: Trust::Unverified,
             is_retired: false,
             may_be_removed: false,
             clock_offset_ms: 0,
@@ -103,8 +98,8 @@ impl Machine {
     }
 
     pub fn save_backup(&mut self) {
-        let watermark = self.ports.0.watermark.borrow().clone();
-        self.backup = Some(Backup { disk: self.disk.deep_copy(), watermark });
+        let marker = self.ports.0.marker.borrow().clone();
+        self.backup = Some(Backup { disk: self.disk.deep_copy(), marker });
     }
 
     pub fn set_clocks(&self, now_us: u64) {
@@ -138,7 +133,6 @@ impl World {
         if machine.process.is_some() || machine.is_retired {
             return Ok(());
         }
-        machine.disk.set_cold(self.scenario.has_cold_disks);
         let config = ReplicaConfig {
             genesis: self.genesis.clone(),
             signer: machine.signer.clone(),
@@ -146,17 +140,15 @@ impl World {
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
-                outbox_wait_count: machine.outbox_wait_count.clone(),
-                deferred_sync: (self.injected.bug == Some(InjectedBug::AcknowledgeBeforeSync))
+                deferred_sync: (self.planted.bug == Some(PlantedBug::AcknowledgeBeforeSync))
                     .then(Arc::default),
             }),
-            watermark: machine.ports.0.watermark.borrow().clone(),
+            marker: machine.ports.0.marker.borrow().clone(),
             incarnation: self.random.draw_u64(),
         };
         machine.set_clocks(self.now_us);
         let keys = machine.keys.clone();
-        self.count_installation_start(address);
-        let result = Process::open(config, self.machines[address].ports.clone(), self.now_us);
+        let result = Process::open(config, machine.ports.clone(), self.now_us);
         self.check_warnings(address)?;
         let process = match result {
             Ok(process) => self.machines[address].process.insert(process),
@@ -185,8 +177,8 @@ impl World {
         let machine = &mut self.machines[address];
         machine.set_disk_fault(None);
         machine.disk.crash(self.random.draw_u64());
-        machine.ports.0.watermark.take();
-        machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
+        machine.ports.0.marker.take();
+        machine.trust = machine.trust.min(Trust::Unverified);
     }
 
     pub fn schedule_restart(&mut self, address: Address) {
@@ -208,8 +200,7 @@ impl World {
     ) -> Verdict {
         tracing::info!(?thread, %error, "the replica failed");
         let machine = &self.machines[address];
-        let recovery =
-            machine.process.as_ref().map(|process| process.replica.health.record_failure(error));
+        let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
         self.check_warnings(address)?;
         match machine.disk_fault {
             Some(Fault::FailAfter(_)) => {
@@ -218,11 +209,8 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
-            None if let Some(counter) = classify_restart(error, recovery) => {
-                self.coverage.count(counter)
-            }
             None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
-                self.coverage.count(Counter::RestartAfterCorruption);
+                self.coverage.count(Counter::RestartAfterDamage);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),
         }
@@ -231,7 +219,7 @@ impl World {
             return Ok(());
         };
         // As in the server, the other threads run until the process exits.
-        process.threads[thread.index()].has_failed = true;
+        process.threads[thread as usize].has_failed = true;
         let time_us = self.now_us + self.random.draw_logarithmic(1..=SECOND_US / 2);
         self.schedule_event(time_us, Event::Exit(address));
         Ok(())

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use zledger_sim::{Counter, Counts, InjectedBug, Options, describe_current_step, run_seeds};
+use zledger_sim::{Counter, Counts, Options, PlantedBug, describe_current_step, run_seeds};
 use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT};
 
 #[global_allocator]
@@ -37,12 +37,9 @@ struct Arguments {
     /// Whether an operator changes replicas, keys and leaders [default: in every third seed].
     #[arg(long, value_name = "BOOL")]
     change_members: Option<bool>,
-    /// Whether regions lose every disk and are readmitted [default: in every seventh seed].
-    #[arg(long, value_name = "BOOL")]
-    lose_regions: Option<bool>,
     /// Plant a bug that the checker should find.
     #[arg(long)]
-    inject: Option<InjectedBug>,
+    plant: Option<PlantedBug>,
     /// Print the faults, the replicas' logs and each seed's trace hash.
     #[arg(long)]
     verbose: bool,
@@ -56,8 +53,7 @@ impl Arguments {
             has_exact_timers: self.exact_timers,
             max_event_count: self.max_events,
             changes_members: self.change_members,
-            loses_regions: self.lose_regions,
-            injected_bug: self.inject,
+            planted_bug: self.plant,
             is_verbose: self.verbose,
         }
     }

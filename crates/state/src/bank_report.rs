@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::service::{BankFlows, BankReport, OldestHold, OutgoingCursors};
-use zledger_types::{BankId, Currency, HoldBatch, MaskTable, RegionId, Stream};
+use zledger_types::{
+    BankFlows, BankId, BankReport, Currency, HoldParcel, OldestHold, OutgoingCursors, RegionId,
+    Stream,
+};
 
 use crate::bank_counters::BankCounters;
 use crate::{Ledger, Outbox};
@@ -24,11 +26,10 @@ pub(crate) struct ChannelState<'a> {
     pub destination: RegionId,
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
-    /// The index of the channel batch that contains sequence number `cursors.resolved_count`.
+    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
     pub resolving_index: u64,
-    /// The channel batch that is not in the outbox yet, and its index.
-    pub open_channel_batch: (u64, &'a HoldBatch),
-    pub masks: &'a MaskTable,
+    /// The parcel that is not in the outbox yet, and its index.
+    pub open_parcel: (u64, &'a HoldParcel),
 }
 
 #[derive(Debug)]
@@ -36,22 +37,19 @@ struct ChannelDraft {
     destination: RegionId,
     cursors: OutgoingCursors,
     rows: BTreeMap<(BankId, Currency), BankFlows>,
-    /// For each row with an open hold, the index of a channel batch at or before the oldest.
+    /// For each row with an open hold, the index of a parcel at or before the oldest.
     searches: Vec<(u64, (BankId, Currency))>,
-    open_channel_batch: (u64, HoldBatch),
-    masks: MaskTable,
+    open_parcel: (u64, HoldParcel),
 }
 
 impl Ledger {
     /// Starts the report of `bank`, or of all banks. Its cost depends on the number of rows alone.
     pub fn draft_bank_report(&self, bank: Option<BankId>) -> BankReportDraft {
-        let channels = self.cross_region.channels.iter();
+        let channels = self.relations.channels.iter();
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,
-            channels: channels
-                .map(|channel| ChannelDraft::new(&channel.get_report_state(), bank))
-                .collect(),
+            channels: channels.map(|it| ChannelDraft::new(&it.get_report_state(), bank)).collect(),
         }
     }
 }
@@ -62,7 +60,7 @@ impl BankReportDraft {
         self.channels.iter().map(|channel| channel.cursors.resolved_count).sum()
     }
 
-    /// Finds the oldest open holds in `outbox`, which must still have the channel batches that were
+    /// Finds the oldest open holds in `outbox`, which must still have the parcels that were
     /// unresolved when the draft was made.
     pub fn complete(self, outbox: &impl Outbox) -> io::Result<BankReport> {
         let Self { height, time_ms, channels } = self;
@@ -78,12 +76,7 @@ impl BankReportDraft {
 
 impl ChannelDraft {
     fn new(state: &ChannelState<'_>, bank: Option<BankId>) -> Self {
-        let &ChannelState {
-            destination,
-            cursors,
-            open_channel_batch: (open_index, channel_batch),
-            ..
-        } = state;
+        let &ChannelState { destination, cursors, open_parcel: (open_index, parcel), .. } = state;
         let (mut rows, mut searches) = (BTreeMap::new(), Vec::new());
         for (bank, row) in state.counters.list_rows(bank) {
             let (currency, sent, released) = (row.currency, row.sent, row.released);
@@ -92,17 +85,14 @@ impl ChannelDraft {
                 BankFlows { destination, bank, currency, sent, released, refunds, oldest_hold };
             rows.insert((bank, currency), flows);
             if let Some(span) = row.find_open_span(cursors.resolved_count) {
-                searches
-                    .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
+                searches.push((span.parcel_index.max(state.resolving_index), (bank, currency)));
             }
         }
-        let (open_channel_batch, masks) =
-            ((open_index, channel_batch.clone()), state.masks.clone());
-        Self { destination, cursors, rows, searches, open_channel_batch, masks }
+        Self { destination, cursors, rows, searches, open_parcel: (open_index, parcel.clone()) }
     }
 
-    /// Reads each channel batch at most once. Every skipped channel batch precedes the search of
-    /// each row that lacks its hold, so the first open hold that is read for a row is its oldest.
+    /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
+    /// lacks its hold, so the first open hold that is read for a row is its oldest.
     fn find_oldest_holds(&mut self, outbox: &impl Outbox) -> io::Result<()> {
         let mut searches = std::mem::take(&mut self.searches);
         searches.sort_unstable();
@@ -110,36 +100,29 @@ impl ChannelDraft {
         for (first_index, key) in searches {
             next_index = next_index.max(first_index);
             while self.rows[&key].oldest_hold.is_none() {
-                let channel_batch = self.read_channel_batch(next_index, outbox)?;
-                self.assign_holds(&channel_batch);
+                let parcel = self.read_parcel(next_index, outbox)?;
+                self.assign_holds(&parcel);
                 next_index += 1;
             }
         }
         Ok(())
     }
 
-    fn read_channel_batch(&self, index: u64, outbox: &impl Outbox) -> io::Result<HoldBatch> {
-        if index == self.open_channel_batch.0 {
-            return Ok(self.open_channel_batch.1.clone());
+    fn read_parcel(&self, index: u64, outbox: &impl Outbox) -> io::Result<HoldParcel> {
+        if index == self.open_parcel.0 {
+            return Ok(self.open_parcel.1.clone());
         }
-        Ok(HoldBatch::decode(&outbox.read_channel_batch(
-            self.destination,
-            Stream::Holds,
-            index,
-        )?)?)
+        Ok(HoldParcel::decode(&outbox.read_parcel(self.destination, Stream::Holds, index)?)?)
     }
 
-    fn assign_holds(&mut self, channel_batch: &HoldBatch) {
-        let resolved_count =
-            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
-        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
-        let unresolved = (0..).zip(&channel_batch.transfers).skip(resolved_count as usize);
-        for (_, transfer) in unresolved.filter(|hold| mask.get_reason(hold.0).is_none()) {
+    fn assign_holds(&mut self, parcel: &HoldParcel) {
+        let resolved_count = self.cursors.resolved_count.saturating_sub(parcel.first_sequence);
+        for transfer in parcel.transfers.iter().skip(resolved_count as usize) {
             let key = (transfer.debit_account.bank(), transfer.currency);
             if let Some(row) = self.rows.get_mut(&key) {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {
                     transfer: transfer.clone(),
-                    time_ms: channel_batch.time_ms,
+                    time_ms: parcel.time_ms,
                 });
             }
         }

@@ -20,7 +20,7 @@ pub enum AuditTree {
 /// The claim that two trees include everything that the region had committed when the signer
 /// received `nonce`. A replica makes it only after a ReadIndex, so a stale one makes none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TreeHeadClaim {
+pub struct Statement {
     /// The signer's region.
     pub region: RegionId,
     /// Chosen by the caller.
@@ -31,11 +31,11 @@ pub struct TreeHeadClaim {
     pub checkpoints: TreeHead,
 }
 
-impl Format for TreeHeadClaim {
+impl Format for Statement {
     const TAG: Tag = Tag::Statement;
 }
 
-impl TreeHeadClaim {
+impl Statement {
     /// Returns the size and root of `tree`.
     pub fn get_tree(&self, tree: AuditTree) -> TreeHead {
         match tree {
@@ -47,18 +47,18 @@ impl TreeHeadClaim {
 
 /// A [`Statement`] with one replica's signature of its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedTreeHead {
+pub struct SignedStatement {
     /// The claim.
-    pub statement: TreeHeadClaim,
+    pub statement: Statement,
     /// By a replica of `statement.region`.
     pub signature: ReplicaSignature,
 }
 
-impl Format for SignedTreeHead {
+impl Format for SignedStatement {
     const TAG: Tag = Tag::SignedStatement;
 }
 
-impl SignedTreeHead {
+impl SignedStatement {
     /// Checks the signature against the trust root.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         let Self { statement, signature } = self;
@@ -108,8 +108,4 @@ pub struct CheckpointPage(pub Vec<Checkpoint>);
 
 impl Format for CheckpointPage {
     const TAG: Tag = Tag::CheckpointPage;
-
-    fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(self.0.iter().map(Checkpoint::get_version))
-    }
 }

@@ -1,24 +1,21 @@
 //! The two streams that one region sends to another, and their counters.
 //!
-//! Each stream is an RFC 6962 tree whose leaves are *channel batches*: runs of consecutive holds or
-//! outcomes. A channel batch closes at a signing point or when it is full, so every replica forms
-//! the same channel batches. From protocol version 2 on, a signing point leaves a batch of holds
-//! open while its link may not send it, so an outage stores large channel batches. Such a channel
-//! batch never spans two seconds, so both regions know the second of each hold.
+//! Each stream is an RFC 6962 tree whose leaves are *parcels*: runs of consecutive holds or
+//! outcomes. A parcel closes at a seal or when it is full, so every replica forms the same
+//! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
+//! may not send it, so an outage stores full parcels however slowly its holds arrive.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag, deliveries};
+use crate::encoding::{Format, Tag};
 use crate::head::can_extend;
-use crate::{
-    CancellationMask, Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead,
-};
+use crate::{Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead};
 
-/// The largest number of holds or outcomes in one channel batch.
-pub const MAX_CHANNEL_BATCH_SIZE: usize = 256;
+/// The largest number of holds or outcomes in one parcel.
+pub const MAX_PARCEL_SIZE: usize = 256;
 
 /// One of the two streams from a region to a peer region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,41 +27,20 @@ pub enum Stream {
 }
 
 /// Consecutive holds for one destination.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HoldBatch {
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldParcel {
     /// The sequence number of the first transfer.
     pub first_sequence: u64,
     /// The block time of the first transfer.
     pub time_ms: u64,
-    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers.
+    /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
-    /// The holds that the source has refunded. Only a delivery has it here: the outbox stores the
-    /// channel batch before its mask is known, and the stream has the mask in front of the channel
-    /// batch.
-    pub mask: Option<Box<CancellationMask>>,
 }
 
-impl HoldBatch {
-    /// Returns the `first_sequence` of an encoded channel batch, without decoding its transfers.
-    pub fn decode_first_sequence(bytes: &[u8]) -> Option<u64> {
-        postcard::take_from_bytes(bytes.get(2..)?).ok().map(|(sequence, _)| sequence)
-    }
-
-    /// Decodes an item of [`Stream::Holds`].
-    fn decode_item(item: &[u8]) -> Option<Self> {
-        let (mask, channel_batch) = CancellationMask::split_item(item);
-        let mask = mask.map(CancellationMask::decode).transpose().ok()?.map(Box::new);
-        Self::decode(channel_batch)
-            .ok()
-            .filter(|batch| batch.mask.is_none())
-            .map(|batch| Self { mask, ..batch })
-    }
-
-    /// Returns whether the channel batch has a valid size, and only transfers between these
-    /// regions.
+impl HoldParcel {
+    /// Returns whether the parcel has a valid size, and only transfers between these regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
-        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
-            && self.mask.as_ref().is_none_or(|mask| mask.is_valid(self.transfers.len()))
+        (1..=MAX_PARCEL_SIZE).contains(&self.transfers.len())
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -72,76 +48,60 @@ impl HoldBatch {
     }
 }
 
-impl Format for HoldBatch {
+impl Format for HoldParcel {
     const TAG: Tag = Tag::HoldParcel;
 
-    fn write_body(&self, buffer: &mut Vec<u8>) {
-        deliveries::write_channel_batch(self, buffer);
-    }
-
-    fn read_body(input: &mut &[u8]) -> Option<Self> {
-        deliveries::read_channel_batch(input)
-    }
-
     fn get_version(&self) -> ProtocolVersion {
-        let mask = self.mask.as_deref().map(CancellationMask::get_version);
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version).chain(mask))
+        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
     }
 }
 
 /// Decisions on consecutive holds. Every hold that `refusals` does not list was credited.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OutcomeBatch {
+pub struct OutcomeParcel {
     /// The sequence number of the first hold.
     pub first_sequence: u64,
-    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`].
+    /// From 1 to [`MAX_PARCEL_SIZE`].
     pub count: u32,
     /// The refused holds, in increasing order of offset.
     pub refusals: Vec<Refusal>,
 }
 
-impl OutcomeBatch {
+impl OutcomeParcel {
     /// Returns the sequence number after that of the last hold.
     pub fn get_end(&self) -> u64 {
         self.first_sequence.saturating_add(self.count.into())
     }
 
-    /// Returns the reason why the hold `sequence` was refused, if the channel batch lists one.
+    /// Returns the reason why the hold `sequence` was refused, if the parcel lists one.
     pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
         let offset = sequence.checked_sub(self.first_sequence)?;
         let refusal = self.refusals.iter().find(|refusal| u64::from(refusal.offset) == offset);
         refusal.map(|refusal| refusal.reason)
     }
 
-    /// Returns whether the channel batch has a valid size, and its refusals are ordered and in
-    /// range.
+    /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&(self.count as usize))
+        (1..=MAX_PARCEL_SIZE).contains(&(self.count as usize))
             && self.refusals.is_sorted_by(|a, b| a.offset < b.offset)
             && self.refusals.last().is_none_or(|last| last.offset < self.count)
     }
 }
 
-impl Format for OutcomeBatch {
+impl Format for OutcomeParcel {
     const TAG: Tag = Tag::OutcomeParcel;
-
-    fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(
-            self.refusals.iter().map(|refusal| refusal.reason.get_version()),
-        )
-    }
 }
 
 /// A leaf of either stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ChannelBatch {
+pub enum Parcel {
     /// A leaf of [`Stream::Holds`].
-    Holds(HoldBatch),
+    Holds(HoldParcel),
     /// A leaf of [`Stream::Outcomes`].
-    Outcomes(OutcomeBatch),
+    Outcomes(OutcomeParcel),
 }
 
-impl ChannelBatch {
+impl Parcel {
     /// Decodes a leaf of the `stream` to `peer` in `head`. Returns `None` if it is invalid, or
     /// exceeds the head's counter.
     pub fn decode_certified(
@@ -150,19 +110,19 @@ impl ChannelBatch {
         peer: RegionId,
         stream: Stream,
     ) -> Option<Self> {
-        let channel_batch = match stream {
-            Stream::Holds => Self::Holds(HoldBatch::decode_item(bytes)?),
-            Stream::Outcomes => Self::Outcomes(OutcomeBatch::decode(bytes).ok()?),
+        let parcel = match stream {
+            Stream::Holds => Self::Holds(HoldParcel::decode(bytes).ok()?),
+            Stream::Outcomes => Self::Outcomes(OutcomeParcel::decode(bytes).ok()?),
         };
-        let is_valid = match &channel_batch {
+        let is_valid = match &parcel {
             Self::Holds(holds) => holds.is_valid(head.region, peer),
             Self::Outcomes(outcomes) => outcomes.is_valid(),
         };
         let limit = head.channels.get(peer.index())?.get_count(stream);
-        (is_valid && channel_batch.get_sequences().end <= limit).then_some(channel_batch)
+        (is_valid && parcel.get_sequences().end <= limit).then_some(parcel)
     }
 
-    /// Returns the sequence numbers of the channel batch's transfers.
+    /// Returns the sequence numbers of the parcel's transfers.
     pub fn get_sequences(&self) -> Range<u64> {
         let (first_sequence, count) = match self {
             Self::Holds(holds) => (holds.first_sequence, holds.transfers.len() as u64),
@@ -175,22 +135,22 @@ impl ChannelBatch {
 /// A hold that the destination did not credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
-    /// The distance from the channel batch's `first_sequence`.
+    /// The distance from the parcel's `first_sequence`.
     pub offset: u32,
     /// The cause.
     pub reason: Reason,
 }
 
 /// A region's side of both channels that it shares with one peer region.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelSummary {
-    /// The tree of hold batches for the peer.
+    /// The tree of hold parcels for the peer.
     pub holds: TreeHead,
-    /// The tree of outcome batches for the peer.
+    /// The tree of outcome parcels for the peer.
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-    /// The number of those whose outcome has arrived.
+    /// The number of those that were released or refunded.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -198,18 +158,9 @@ pub struct ChannelSummary {
     pub flows: BTreeMap<Currency, Flows>,
     /// Whether the region has recorded an alarm about the peer.
     pub is_stopped: bool,
-    /// The part of [`Flows::refunded`] that is not resolved: holds that were cancelled or expired
-    /// here, and whose refusal has not arrived. It has no empty tally.
-    pub cancelled: BTreeMap<Currency, Tally>,
 }
 
 impl ChannelSummary {
-    /// Returns the refunds in `currency` of resolved holds, or `None` if `cancelled` is too large.
-    pub fn get_resolved_refunds(&self, currency: Currency) -> Option<Tally> {
-        let refunded = self.flows.get(&currency).map(|flows| flows.refunded).unwrap_or_default();
-        refunded.checked_sub(self.cancelled.get(&currency).copied().unwrap_or_default())
-    }
-
     /// Returns the tree of `stream`.
     pub fn get_tree(&self, stream: Stream) -> TreeHead {
         match stream {
@@ -228,9 +179,8 @@ impl ChannelSummary {
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.
     pub(crate) fn can_precede(&self, later: &Self) -> bool {
-        let list_tallies = |flows: &Flows| {
-            [flows.sent, flows.released, flows.refunded, flows.credited, flows.refused]
-        };
+        let list_tallies =
+            |it: &Flows| [it.sent, it.released, it.refunded, it.credited, it.refused];
         can_extend(&self.holds, &later.holds)
             && can_extend(&self.outcomes, &later.outcomes)
             && self.sent_count <= later.sent_count

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use crate::{MAX_MESSAGE_BYTES, PriorityClass};
+use crate::{Lane, MAX_MESSAGE_BYTES};
 
 /// Why [`Wan::start`](crate::Wan::start) failed.
 #[derive(Debug, thiserror::Error)]
@@ -53,8 +53,8 @@ pub(crate) enum SessionError {
     Acknowledgement(#[from] quinn::StoppedError),
     #[error("cannot read a stream: {0}")]
     Read(#[from] quinn::ReadToEndError),
-    #[error("cannot send a datagram: {0}")]
-    Datagram(#[from] quinn::SendDatagramError),
+    #[error("cannot send a probe: {0}")]
+    Probe(#[from] quinn::SendDatagramError),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
     #[error("the certificate identifies (region, replica) {actual:?}, expected {expected}")]
@@ -66,7 +66,7 @@ pub(crate) enum SessionError {
     #[error("a message of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
     MessageTooLarge(usize),
     #[error("the {0:?} queue exceeds its limit of {limit} bytes", limit = .0.get_queue_limit())]
-    QueueOverflow(PriorityClass),
+    QueueOverflow(Lane),
     #[error(
         "the application holds over {} bytes of delivered messages",
         crate::MAX_UNCONSUMED_BYTES
@@ -76,10 +76,6 @@ pub(crate) enum SessionError {
     Timeout,
     #[error("a newer session replaced this one")]
     Replaced,
-    #[error("detours are turned off for the link")]
-    Forbidden,
-    #[error("neither end uses the detour")]
-    Unused,
     #[error("the endpoint was deactivated")]
     Deactivated,
 }

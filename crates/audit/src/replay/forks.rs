@@ -11,24 +11,23 @@ use zledger_types::encoding::Format;
 use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, PrefixProof};
 
 use super::region::RegionReplay;
-use crate::{Evidence, EvidenceDocument, SignedCommitment};
+use crate::{Evidence, EvidenceDocument, Witness};
 
-/// Returns `None` if the `tree` of `commitment` is a prefix of that of `replay`, or is larger. A
-/// replay from a state root lacks the earlier leaves, and so has no proof either.
+/// Returns `None` if the `tree` of `witness` is a prefix of that of `replay`, or is larger.
 pub fn prove_fork(
     genesis: &Genesis,
     replay: &RegionReplay,
     tree: AuditTree,
-    commitment: SignedCommitment,
+    witness: Witness,
 ) -> io::Result<Option<EvidenceDocument>> {
     let statement = replay.statement;
     let (old_size, new_size) =
-        (commitment.get_min_size(tree), statement.statement.get_tree(tree).size);
-    if !(1..=new_size).contains(&old_size) || replay.state.machine.roots.start_height > 0 {
+        (witness.get_min_size(tree), statement.statement.get_tree(tree).size);
+    if !(1..=new_size).contains(&old_size) {
         return Ok(None);
     }
     let prefix = PrefixProof::create(&SpilledTree { replay, tree }, old_size, new_size)?;
-    Ok(EvidenceDocument::new(&Evidence::Fork { tree, commitment, statement, prefix }, genesis).ok())
+    Ok(EvidenceDocument::new(&Evidence::Fork { tree, witness, statement, prefix }, genesis).ok())
 }
 
 struct SpilledTree<'a> {
@@ -45,8 +44,7 @@ impl SpilledTree<'_> {
             }),
             AuditTree::Checkpoints => {
                 let file = &spill.checkpoints;
-                let mut offset = (0..indexes.start)
-                    .try_fold(0, |record_offset, _| file.skip_record(record_offset))?;
+                let mut offset = (0..indexes.start).try_fold(0, |it, _| file.skip_record(it))?;
                 indexes.into_iter().try_for_each(|_| {
                     let (_, checkpoint): (u64, Checkpoint) = file.read_value(&mut offset)?;
                     visit(checkpoint.compute_hash());

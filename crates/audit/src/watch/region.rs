@@ -1,42 +1,41 @@
-//! Checks that all replicas of one region are on one chain with its signed commitments.
+//! Checks that all replicas of one region are on one chain with its witnesses.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use zledger_types::{CertifiedHead, SignedTreeHead};
+use zledger_types::{CertifiedHead, SignedStatement};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, SignedCommitment};
+use crate::{Failure, Witness};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
     /// The replica that signed `statement`.
     pub remote: &'a Remote,
-    /// It contains the signed commitments, and all that the other replicas showed.
-    pub statement: SignedTreeHead,
+    /// It contains the witnesses, and all that the other replicas showed.
+    pub statement: SignedStatement,
     pub head: Option<Arc<CertifiedHead>>,
     /// The number of replicas that signed a statement.
     pub replica_count: usize,
 }
 
 impl Observation<'_> {
-    /// Returns the signed commitments to keep once `statement` is known to contain all earlier
-    /// ones.
-    pub fn list_pins(&self, statement: SignedTreeHead) -> Vec<SignedCommitment> {
-        let head = self.head.clone().map(SignedCommitment::Head);
-        head.into_iter().chain([SignedCommitment::Statement(statement)]).collect()
+    /// Returns the witnesses to keep once `statement` is known to contain all earlier ones.
+    pub fn list_pins(&self, statement: SignedStatement) -> Vec<Witness> {
+        let head = self.head.clone().map(Witness::Head);
+        head.into_iter().chain([Witness::Statement(statement)]).collect()
     }
 
     /// Verifies the signatures again, with the member sets that all regions have supplied since.
     /// A region that lost a set, or a host that kept a retired key, does not supply that set.
     pub fn check_current_keys(&self) -> Result<(), Failure> {
-        self.list_pins(self.statement).iter().try_for_each(|commitment| {
-            commitment.verify(&self.remote.genesis).map_err(|cause| {
+        self.list_pins(self.statement).iter().try_for_each(|witness| {
+            witness.verify(&self.remote.genesis).map_err(|cause| {
                 let cause = format!("its key is retired at that height: {cause}");
-                self.remote.reject_reply(commitment.describe(), cause)
+                self.remote.reject_reply(witness.describe(), cause)
             })
         })
     }
@@ -45,26 +44,21 @@ impl Observation<'_> {
 /// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
 pub(super) async fn observe_region<'a>(
     replicas: &'a [Remote],
-    commitments: &[SignedCommitment],
+    witnesses: &[Witness],
 ) -> Result<Observation<'a>, Failure> {
     let (mut observations, mut last_failure) = (Vec::new(), None);
-    for result in
-        join_all(replicas.iter().map(|replica| observe_replica(replica, commitments))).await
-    {
+    for result in join_all(replicas.iter().map(|it| observe_replica(it, witnesses))).await {
         match result {
             Ok(observation) => observations.push(observation),
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
         }
     }
-    observations.sort_by_key(|observation| Reverse(observation.statement.statement.blocks.size));
-    let heads: Vec<_> =
-        observations.iter().filter_map(|observation| observation.head.clone()).collect();
-    let statements =
-        observations.iter().map(|observation| SignedCommitment::Statement(observation.statement));
-    let shown: Vec<_> =
-        statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
-    let signers: Vec<_> = observations.iter().map(|observation| observation.remote).collect();
+    observations.sort_by_key(|it| Reverse(it.statement.statement.blocks.size));
+    let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
+    let statements = observations.iter().map(|it| Witness::Statement(it.statement));
+    let shown: Vec<_> = statements.chain(heads.iter().cloned().map(Witness::Head)).collect();
+    let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
     let replica_count = signers.len();
     for observation in observations {
         match observation.remote.attest(&shown).await {
@@ -96,20 +90,20 @@ async fn update_member_sets(replicas: &[&Remote]) -> Result<(), Failure> {
 
 async fn observe_replica<'a>(
     remote: &'a Remote,
-    commitments: &[SignedCommitment],
+    witnesses: &[Witness],
 ) -> Result<Observation<'a>, Failure> {
-    let statement = remote.attest(commitments).await?;
+    let statement = remote.attest(witnesses).await?;
     let head = match remote.read_certified_head().await {
         Ok(certified) => Some(certified),
         Err(Failure::Incomplete(_)) => None,
         Err(failure) => return Err(failure),
     };
-    let known_heads = commitments.iter().filter_map(|commitment| match commitment {
-        SignedCommitment::Head(certified) => Some(certified),
+    let known_heads = witnesses.iter().filter_map(|witness| match witness {
+        Witness::Head(certified) => Some(certified),
         _ => None,
     });
     if let Some(finding) =
-        head.as_ref().and_then(|head| find_head_fault(&remote.genesis, head, known_heads))
+        head.as_ref().and_then(|it| find_head_fault(&remote.genesis, it, known_heads))
     {
         return Err(finding.into());
     }

@@ -57,13 +57,13 @@ async fn killed_region_resumes_with_four_replicas() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_lost_its_watermarks_resumes_with_five_replicas_and_no_operator() {
+async fn region_that_lost_its_markers_resumes_with_five_replicas_and_no_operator() {
     check_region_failure(true, 5).await;
 }
 
 /// Kills all of `sg`, which must resume with `quorum_size` replicas and not with fewer. The former
 /// leader is among the last to return.
-async fn check_region_failure(loses_watermarks: bool, quorum_size: usize) {
+async fn check_region_failure(loses_markers: bool, quorum_size: usize) {
     let conditions = get_default_link_conditions("sg", "fra");
     let cluster = TestCluster::start_two_regions(conditions, |_| {}).await;
     let mut record = Record::open(&cluster).await;
@@ -73,8 +73,8 @@ async fn check_region_failure(loses_watermarks: bool, quorum_size: usize) {
         replicas.reverse();
         let kills = replicas.iter().map(|replica| cluster.controller.kill(replica));
         join_all(kills).await.into_iter().for_each(Result::unwrap);
-        if loses_watermarks {
-            replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
+        if loses_markers {
+            replicas.iter().for_each(|replica| cluster.remove_marker(replica));
         }
         phases.start_next().await;
         for replica in &replicas[..quorum_size - 1] {
@@ -134,12 +134,12 @@ async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_disk_without_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
+async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
     check_restored_disk(true).await;
 }
 
 /// Plain Raft elects one of the four replicas that lack the later writes, and so loses them.
-async fn check_restored_disk(loses_watermark: bool) {
+async fn check_restored_disk(loses_marker: bool) {
     let cluster = TestCluster::start_one_region().await;
     let (controller, mut record) = (&cluster.controller, Record::open(&cluster).await);
     let script = async |phases: &Phases| {
@@ -152,8 +152,8 @@ async fn check_restored_disk(loses_watermark: bool) {
         record.commit_transfers().await;
         cluster.kill_replicas(majority).await;
         phases.start_next().await;
-        if loses_watermark {
-            cluster.remove_watermark(restored);
+        if loses_marker {
+            cluster.remove_marker(restored);
         }
         controller.restore_disk(restored).await.unwrap();
         for replica in stale {

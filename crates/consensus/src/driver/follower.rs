@@ -14,13 +14,13 @@ use crate::{Entry, LogSource};
 
 /// What a follower knows about the leader of the current term.
 #[derive(Default)]
-pub(super) struct FollowerState {
+pub(super) struct Following {
     /// The log equals the leader's up to this index.
     matched_index: u64,
     pub leader_commit_index: u64,
 }
 
-impl FollowerState {
+impl Following {
     pub fn record_match(&mut self, index: u64) {
         self.matched_index = self.matched_index.max(index);
     }
@@ -47,7 +47,7 @@ impl<L: LogSource> Consensus<L> {
             let index = end_index.min(self.raft.raft_log.committed);
             self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
             if self.is_current_leader(sender) {
-                self.follower_state.record_match(index);
+                self.following.record_match(index);
                 self.send(sender.member, Body::AppendAccepted { index });
             }
         } else if !self.is_write_backlogged() {
@@ -73,7 +73,7 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn handle_commit(&mut self, sender: Sender, commit_index: u64) {
         if self.is_current_leader(sender) {
-            let (state, log) = (&mut self.follower_state, &mut self.raft.raft_log);
+            let (state, log) = (&mut self.following, &mut self.raft.raft_log);
             state.leader_commit_index = state.leader_commit_index.max(commit_index);
             log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
             self.update_active_configuration();
@@ -83,15 +83,10 @@ impl<L: LogSource> Consensus<L> {
     /// Returns the first index at which a leader's entries differ from committed ones.
     fn find_committed_conflict(&self, previous: Position, entries: &[Entry]) -> Option<u64> {
         let log = &self.raft.raft_log;
-        let positions =
-            entries.iter().map(|entry| Position { index: entry.index, term: entry.term });
-        let mut committed = [previous]
-            .into_iter()
-            .chain(positions)
-            .take_while(|position| position.index <= log.committed);
-        committed
-            .find(|position| !log.match_term(position.index, position.term))
-            .map(|position| position.index)
+        let positions = entries.iter().map(|it| Position { index: it.index, term: it.term });
+        let mut committed =
+            [previous].into_iter().chain(positions).take_while(|it| it.index <= log.committed);
+        committed.find(|it| !log.match_term(it.index, it.term)).map(|it| it.index)
     }
 
     fn is_current_leader(&self, sender: Sender) -> bool {

@@ -1,4 +1,4 @@
-//! Replicates entries, admits recovering members, and advances the commit index.
+//! Replicates entries, admits unproven members, and advances the commit index.
 
 use std::cmp::Reverse;
 
@@ -8,10 +8,10 @@ use raft::{Progress, ProgressState};
 
 use super::read::ReadRounds;
 use super::translation::convert_to_id;
-use super::{Consensus, MAX_CATCH_UP_BYTES_PER_TICK, Sender};
+use super::{Consensus, Sender};
 use crate::message::{Body, Position};
 use crate::rejoin::encode_rejoin_context;
-use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, RecoveryState};
+use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, Trust};
 
 /// A member that lacks more committed entries than this is not [current](Consensus::list_current).
 const MAX_CURRENT_LAG: u64 = 1000;
@@ -27,9 +27,9 @@ pub(super) struct Leadership {
 /// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemberState {
-    /// The incarnation and its recovery state, from its replies in this term. The state that it
-    /// reports in another term says nothing about its acknowledgements in this one.
-    identity: Option<(u64, RecoveryState)>,
+    /// The incarnation and its trust, from its replies in this term. Trust that it reports in
+    /// another term says nothing about its acknowledgements in this one.
+    identity: Option<(u64, Trust)>,
     has_rejoin_entry: bool,
     announced_commit_index: u64,
     /// raft-rs retransmits on every heartbeat reply. This limits it to the periodic heartbeats.
@@ -38,7 +38,7 @@ pub(super) struct MemberState {
 }
 
 impl<L: LogSource> Consensus<L> {
-    /// Steps down in favor of the recovered voter with the longest log, which campaigns at once.
+    /// Steps down in favor of the proven voter with the longest log, which campaigns at once.
     /// Does nothing unless this member is the leader and has sent all entries to such a voter.
     pub fn transfer_leadership(&mut self) {
         self.transfer_leadership_to(self.active_configuration.latest.voters);
@@ -61,7 +61,7 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// On the leader, returns itself and the members that are recovered, reply, and hold nearly all
+    /// On the leader, returns itself and the members that are proven, reply, and hold nearly all
     /// committed entries.
     pub fn list_current(&self) -> MemberMask {
         let min_index = self.raft.raft_log.committed.saturating_sub(MAX_CURRENT_LAG);
@@ -71,18 +71,18 @@ impl<L: LogSource> Consensus<L> {
         peers.chain(self.leadership.as_ref().map(|_| self.config.member)).collect()
     }
 
-    /// Returns the followers without which the leader still has a majority of recovered voters with
-    /// the longest durable logs. A recovering follower is never listed, and during a change of the
+    /// Returns the followers without which the leader still has a majority of proven voters with
+    /// the longest durable logs. An unproven follower is never listed, and during a change of the
     /// configuration, none is.
-    pub fn list_non_quorum_followers(&self) -> Vec<u8> {
+    pub fn list_spare_followers(&self) -> Vec<u8> {
         if self.active_configuration.outgoing_voters.is_some() {
             return Vec::new();
         }
         let voters = self.active_configuration.latest.voters;
         let (mut followers, learners): (Vec<_>, Vec<_>) = self
             .list_peers()
-            .filter(|&peer| self.is_recovered(peer))
-            .partition(|&peer| voters.contains(peer));
+            .filter(|&peer| self.is_proven(peer))
+            .partition(|&it| voters.contains(it));
         followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
         let log = &self.raft.raft_log;
         let is_own_disk_behind = log.persisted < log.committed;
@@ -90,27 +90,15 @@ impl<L: LogSource> Consensus<L> {
         followers.into_iter().skip(needed_count.into()).chain(learners).collect()
     }
 
-    /// Returns whether this member is the leader, and no further entry can commit without another
-    /// acknowledgement, even once its own log is durable.
-    pub fn is_waiting_for_followers(&self) -> bool {
-        let log = &self.raft.raft_log;
-        self.leadership.is_some()
-            && log.committed < log.last_index()
-            && self.find_quorum_value(log.last_index(), |_, progress| progress.matched)
-                <= log.committed
-    }
-
-    /// Returns whether this member is the leader, and `peer` has replied as recovered.
-    fn is_recovered(&self, peer: u8) -> bool {
-        let identity = self
-            .leadership
-            .as_ref()
-            .and_then(|leadership| leadership.members[usize::from(peer)].identity);
-        matches!(identity, Some((_, RecoveryState::Recovered)))
+    /// Returns whether this member is the leader, and `peer` has replied as proven.
+    fn is_proven(&self, peer: u8) -> bool {
+        let identity =
+            self.leadership.as_ref().and_then(|it| it.members[usize::from(peer)].identity);
+        matches!(identity, Some((_, Trust::Proven)))
     }
 
     fn is_replicating(&self, peer: u8) -> bool {
-        self.is_recovered(peer)
+        self.is_proven(peer)
             && self.get_progress(peer).state == ProgressState::Replicate
             && self.is_heard_within(peer, 2 * u64::from(self.config.heartbeat_ticks))
     }
@@ -124,7 +112,7 @@ impl<L: LogSource> Consensus<L> {
             members: Box::new([MemberState::default(); 256]),
         });
         self.election.cancel_failover();
-        self.mark_recovering_election();
+        self.mark_unproven_election();
     }
 
     pub(super) fn step_down(&mut self) {
@@ -160,10 +148,6 @@ impl<L: LogSource> Consensus<L> {
         let mut message = sender.create_message(MessageType::MsgAppendResponse);
         message.index = index;
         if let Some(hint) = rejection_hint {
-            // The follower rejects the next probe too, by when the term is loaded.
-            if !self.raft.store().prepare_term(hint.index) {
-                return;
-            }
             (message.reject, message.reject_hint, message.log_term) = (true, hint.index, hint.term);
         }
         self.step_raft(message);
@@ -173,9 +157,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn handle_heartbeat_reply(&mut self, sender: Sender, round: u64) {
         let Some(state) = self.register_reply(sender) else { return };
         state.confirmed_round = state.confirmed_round.max(round);
-        if std::mem::take(&mut state.may_retransmit)
-            && self.raft.store().prepare_term(self.get_progress(sender.member).next_idx - 1)
-        {
+        if std::mem::take(&mut state.may_retransmit) {
             self.step_raft(sender.create_message(MessageType::MsgHeartbeatResponse));
         }
         self.get_progress_mut(sender.member).recent_active = true;
@@ -197,24 +179,23 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Appends one rejoin entry for the recovering incarnations that have none in this term.
-    pub(super) fn admit_recovering_members(&mut self) {
+    /// Appends one rejoin entry for the unproven incarnations that have none in this term.
+    pub(super) fn admit_unproven_members(&mut self) {
         let members = self.active_configuration.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
             Some(self.rejoin.get_identity());
-        let mut recovering = Vec::new();
+        let mut unproven = Vec::new();
         for member in members.iter() {
             let state = &mut leadership.members[usize::from(member)];
-            if let Some((incarnation, RecoveryState::DataLost | RecoveryState::Unverified)) =
-                state.identity
+            if let Some((incarnation, Trust::Behind | Trust::Unverified)) = state.identity
                 && !std::mem::replace(&mut state.has_rejoin_entry, true)
             {
-                recovering.push((member, incarnation));
+                unproven.push((member, incarnation));
             }
         }
-        if !recovering.is_empty() {
-            self.append_entry(encode_rejoin_context(&recovering), Bytes::new());
+        if !unproven.is_empty() {
+            self.append_entry(encode_rejoin_context(&unproven), Bytes::new());
         }
     }
 
@@ -231,29 +212,6 @@ impl<L: LogSource> Consensus<L> {
             self.raft.raft_log.commit_to(index);
             self.update_active_configuration();
         }
-    }
-
-    fn has_current_majority(&self) -> bool {
-        let current = self.list_current();
-        self.active_configuration.list_groups().all(|voters| {
-            let current_count = voters.iter().filter(|&voter| current.contains(voter)).count();
-            2 * current_count > voters.count_members().into()
-        })
-    }
-
-    pub(super) fn refill_catch_up_budget(&mut self) {
-        let commit_index = self.raft.raft_log.committed;
-        let lagging = self.list_peers().filter(|&peer| {
-            let progress = self.get_progress(peer);
-            progress.state == ProgressState::Replicate && progress.next_idx <= commit_index
-        });
-        let lagging_count = lagging.count() as u64;
-        let byte_count = if lagging_count > 0 && !self.has_current_majority() {
-            MAX_CATCH_UP_BYTES_PER_TICK
-        } else {
-            self.catch_up_bytes_per_tick
-        };
-        self.raft.mut_store().refill_catch_up_budget(byte_count, commit_index, lagging_count);
     }
 
     /// Sends each follower what its window and the catch-up budget allow. The first follower to
@@ -280,7 +238,7 @@ impl<L: LogSource> Consensus<L> {
             let sent_index = self.get_progress(peer).next_idx - 1;
             let Some(leadership) = &mut self.leadership else { return };
             let announced = &mut leadership.members[usize::from(peer)].announced_commit_index;
-            if self.send_queue.update_commit_index(peer, term, commit_index) {
+            if self.outbox.update_commit_index(peer, term, commit_index) {
                 *announced = commit_index;
             } else if commit_index.min(sent_index) > *announced {
                 *announced = commit_index;
@@ -297,17 +255,14 @@ impl<L: LogSource> Consensus<L> {
     ) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
         let find_in_group = |voters: MemberMask| {
-            let mut values = [(0, RecoveryState::DataLost); MAX_MEMBER_COUNT as usize];
+            let mut values = [(0, Trust::Behind); MAX_MEMBER_COUNT as usize];
             for (value, voter) in values.iter_mut().zip(voters.iter()) {
                 let state = &leadership.members[usize::from(voter)];
                 if voter == self.config.member {
-                    *value = (
-                        own_value,
-                        self.get_counted_recovery_state(voter, self.rejoin.get_identity()),
-                    );
+                    *value = (own_value, self.get_counted_trust(voter, self.rejoin.get_identity()));
                 } else if let Some(identity) = state.identity {
-                    let recovery_state = self.get_counted_recovery_state(voter, identity);
-                    *value = (get_peer_value(state, self.get_progress(voter)), recovery_state);
+                    let trust = self.get_counted_trust(voter, identity);
+                    *value = (get_peer_value(state, self.get_progress(voter)), trust);
                 }
             }
             self.get_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
@@ -323,12 +278,11 @@ impl<L: LogSource> Consensus<L> {
         let is_expected = sender.term == self.raft.term && self.is_peer(sender.member);
         let leadership = self.leadership.as_mut().filter(|_| is_expected)?;
         let state = &mut leadership.members[usize::from(sender.member)];
-        let (incarnation, recovery_state) =
-            state.identity.unwrap_or((sender.incarnation, sender.recovery_state));
+        let (incarnation, trust) = state.identity.unwrap_or((sender.incarnation, sender.trust));
         if incarnation == sender.incarnation {
-            state.identity = Some((incarnation, recovery_state.max(sender.recovery_state)));
+            state.identity = Some((incarnation, trust.max(sender.trust)));
         } else {
-            let identity = Some((sender.incarnation, sender.recovery_state));
+            let identity = Some((sender.incarnation, sender.trust));
             *state = MemberState { identity, ..Default::default() };
             let next_index = self.raft.raft_log.last_index() + 1;
             *self.get_progress_mut(sender.member) =

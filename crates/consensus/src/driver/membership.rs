@@ -8,7 +8,7 @@ use super::Consensus;
 use super::translation::convert_to_id;
 use crate::configuration::ActiveConfiguration;
 use crate::message::{Body, Position};
-use crate::{Configuration, LogSource, MemberMask, QuorumRule, RecoveryState, Tally};
+use crate::{Configuration, LogSource, MemberMask, QuorumRule, Tally, Trust};
 
 impl<L: LogSource> Consensus<L> {
     /// Returns the last configuration in the log, which may not be committed.
@@ -125,14 +125,10 @@ impl<L: LogSource> Consensus<L> {
         QuorumRule::new(voters.count_members(), tolerated_rollbacks)
     }
 
-    /// Returns how many more recovered members would make a quorum of those that have a recovery
-    /// state.
-    pub(super) fn count_missing(
-        &self,
-        get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
-    ) -> u8 {
+    /// Returns how many more proven members would make a quorum of those that have a trust.
+    pub(super) fn count_missing(&self, get_trust: impl Fn(u8) -> Option<Trust>) -> u8 {
         let count_in_group = |voters: MemberMask| {
-            let tally: Tally = voters.iter().filter_map(&get_recovery_state).collect();
+            let tally: Tally = voters.iter().filter_map(&get_trust).collect();
             self.get_rule(voters).count_missing(tally)
         };
         self.active_configuration.list_groups().map(count_in_group).max().unwrap_or(0)

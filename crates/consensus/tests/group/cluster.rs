@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{
-    Config, Consensus, DiskOrigin, Message, Recovered, RejoinConfig, Status, Watermark, WriteBatch,
+    Config, Consensus, DiskOrigin, Marker, Message, Recovered, RejoinConfig, Status, WriteBatch,
 };
 
 use crate::checker::Checker;
@@ -28,7 +28,6 @@ pub struct Options {
     pub max_message_bytes: u64,
     pub max_inflight_messages: usize,
     pub cache_bytes: u64,
-    pub detects_silence: bool,
 }
 
 impl Options {
@@ -42,7 +41,6 @@ impl Options {
             max_message_bytes: 4096,
             max_inflight_messages: 16,
             cache_bytes: 16_384,
-            detects_silence: true,
         }
     }
 
@@ -58,8 +56,6 @@ pub struct Faults {
     pub duplication: f64,
     /// A delayed message takes up to several election timeouts.
     pub delay: f64,
-    /// Added to the delay of every message.
-    pub latency_steps: u64,
     pub slow_sync: f64,
     /// That an unsynced batch reaches the disk, whole or in part, when its process crashes.
     pub unsynced_survival: f64,
@@ -67,7 +63,7 @@ pub struct Faults {
 
 pub struct Member {
     pub disk: SharedDisk,
-    pub watermark: Option<Watermark>,
+    pub marker: Option<Marker>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
 }
@@ -75,7 +71,7 @@ pub struct Member {
 impl Member {
     fn new(origin: DiskOrigin) -> Self {
         let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
-        Self { disk, watermark: None, process: None, is_sync_stalled: false }
+        Self { disk, marker: None, process: None, is_sync_stalled: false }
     }
 }
 
@@ -131,7 +127,7 @@ impl Cluster {
         }
     }
 
-    /// Creates a group in which all members are recovered and have applied one proposal.
+    /// Creates a group in which all members are proven and have applied one proposal.
     pub fn start(options: Options) -> Self {
         let mut cluster = Self::format(options);
         cluster.start_members(&cluster.list_members());
@@ -182,8 +178,7 @@ impl Cluster {
 
     /// Returns the leader with the highest term.
     pub fn find_leader(&self) -> Option<u8> {
-        let leaders =
-            self.list_running().into_iter().filter(|&member| self.get_status(member).is_leader);
+        let leaders = self.list_running().into_iter().filter(|&it| self.get_status(it).is_leader);
         leaders.max_by_key(|&leader| self.get_status(leader).term)
     }
 
@@ -203,8 +198,7 @@ impl Cluster {
         }
     }
 
-    /// Ends processes. Watermarks survive. Unsynced writes are lost, apart from a possibly torn
-    /// prefix.
+    /// Ends processes. Markers survive. Unsynced writes are lost, apart from a possibly torn prefix.
     pub fn crash_members(&mut self, members: &[u8]) {
         for &member in members {
             let process = self.get_member(member).process.take();
@@ -225,7 +219,7 @@ impl Cluster {
 
     pub fn cut_power(&mut self, members: &[u8]) {
         self.crash_members(members);
-        members.iter().for_each(|&member| self.get_member(member).watermark = None);
+        members.iter().for_each(|&member| self.get_member(member).marker = None);
     }
 
     /// Crashes `member` and replaces its disk.
@@ -293,8 +287,7 @@ impl Cluster {
             }
             self.run_step();
         }
-        let statuses: Vec<_> =
-            self.list_running().iter().map(|&member| self.get_status(member)).collect();
+        let statuses: Vec<_> = self.list_running().iter().map(|&it| self.get_status(it)).collect();
         panic!("timeout with {:?}: {statuses:#?}", self.options);
     }
 
@@ -313,17 +306,17 @@ impl Cluster {
         attempt.expect("a proposal committed").0
     }
 
-    /// Asserts safety so far, and that every running member becomes recovered, applies a new
-    /// proposal and gets its reads granted.
+    /// Asserts safety so far, and that every running member becomes proven, applies a new proposal
+    /// and gets its reads granted.
     #[track_caller]
     pub fn assert_convergence(&mut self) {
         let index = self.commit_proposal();
         for member in self.list_running() {
             self.request_read(member);
             self.wait_until(|cluster| {
-                let is_recovered = cluster.get_status(member).is_recovered;
+                let is_proven = cluster.get_status(member).is_proven;
                 let process = cluster.get_process(member);
-                is_recovered && process.applied_index >= index && process.pending_reads.is_empty()
+                is_proven && process.applied_index >= index && process.pending_reads.is_empty()
             });
         }
         // The leader learns the followers' trust from their next heartbeat replies.
@@ -340,7 +333,7 @@ impl Cluster {
     }
 
     fn create_process(&mut self, member: u8) -> Process {
-        let Member { disk, watermark, .. } = &self.members[usize::from(member)];
+        let Member { disk, marker, .. } = &self.members[usize::from(member)];
         let Disk { origin, hard_state, .. } = *disk.0.borrow();
         let last_index = disk.0.borrow().entries.len() as u64;
         let incarnation = self.random.random();
@@ -355,7 +348,7 @@ impl Cluster {
             seed: self.random.random(),
             rejoin: self.options.tolerated_rollbacks.map(|tolerated_rollbacks| RejoinConfig {
                 incarnation,
-                watermark: *watermark,
+                marker: *marker,
                 tolerated_rollbacks,
                 voter_wait_ticks: self.options.get_voter_wait_ticks(),
                 disk: origin,
@@ -364,12 +357,8 @@ impl Cluster {
         let checked_index = hard_state.commit_index.min(self.checker.committed.len() as u64);
         let applied_index = self.random.random_range(0..=checked_index);
         let recovered = Recovered { hard_state, last_index, applied_index };
-        let mut consensus = Consensus::new(config, recovered, disk.clone()).unwrap();
-        if self.options.detects_silence {
-            consensus.enable_silence_detection();
-        }
         Process {
-            consensus,
+            consensus: Consensus::new(config, recovered, disk.clone()).unwrap(),
             applied_index,
             pending_reads: VecDeque::new(),
             incarnation,
@@ -395,7 +384,7 @@ impl Cluster {
         let member = &mut self.members[usize::from(from)];
         let process = member.process.as_mut().expect("member is running");
         let output = process.consensus.poll_output().unwrap();
-        member.watermark = output.watermark.or(member.watermark);
+        member.marker = output.marker.or(member.marker);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
         if let Some(index) = process.consensus.get_conflict_index() {
@@ -405,10 +394,9 @@ impl Cluster {
             self.checker.check_leader(status.term, process.incarnation);
         }
         while let Some(grant) = output.read
-            && let Some((_, index)) =
-                process.pending_reads.pop_front_if(|read| read.0 <= grant.read_id)
+            && let Some((_, index)) = process.pending_reads.pop_front_if(|it| it.0 <= grant.read_id)
         {
-            assert!(status.is_recovered, "an unproven member got a read grant");
+            assert!(status.is_proven, "an unproven member got a read grant");
             self.checker.check_read(grant.index, index);
         }
         let batches = std::iter::from_fn(|| {
@@ -433,7 +421,7 @@ impl Cluster {
         let copy_count = usize::from(!self.random.random_bool(self.faults.loss))
             + usize::from(self.random.random_bool(self.faults.duplication));
         for packet in std::iter::repeat_n(packet, copy_count) {
-            let mut delay = 1 + self.faults.latency_steps;
+            let mut delay = 1;
             if self.random.random_bool(self.faults.delay) {
                 let limit = 8 * u64::from(self.options.election_ticks) * STEPS_PER_TICK;
                 delay += self.random.random_range(0..limit) >> self.random.random_range(0..6);

@@ -1,5 +1,3 @@
-use std::collections::VecDeque;
-
 use super::*;
 
 const STEP_MS: u64 = 10;
@@ -44,7 +42,7 @@ impl Trace {
         trace
     }
 
-    /// Makes the link autonomous by latency, since these traces record no recorded head.
+    /// Makes the link autonomous by latency, since these traces record no anchor.
     fn degrade_link(&mut self) {
         self.run_until_mode(LinkMode::Autonomous, |_| Some(700));
     }

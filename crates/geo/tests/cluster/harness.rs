@@ -14,7 +14,7 @@ use zledger_geo::GatewayOutput;
 use zledger_types::{BankId, Genesis, Now, RegionId, Signer, SigningKey};
 
 use self::checker::Checker;
-pub use self::history::ChannelBatchEdit;
+pub use self::history::ParcelEdit;
 use self::network::Network;
 pub use self::network::{Faults, NetworkEvent};
 pub use self::region::Region;
@@ -139,8 +139,6 @@ impl Cluster {
                     GatewayOutput::Routed { from, payload } => {
                         self.routed.push((from.index(), index, payload));
                     }
-                    // This network has no detours. The simulator's has.
-                    GatewayOutput::SetDetour(..) | GatewayOutput::DiscardDeliveries(_) => {}
                     GatewayOutput::Propose(_) => unreachable!("the region takes its proposals"),
                 }
             }

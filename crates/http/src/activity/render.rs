@@ -1,8 +1,8 @@
 //! Converts entries to the documents of feeds and statements.
 
 use zledger_api as api;
-use zledger_iso20022::{convert_payment, convert_return};
-use zledger_types::service::{
+use zledger_iso20022::convert_payment;
+use zledger_types::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
 };
@@ -30,9 +30,12 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
-            return_of: convert_return(entry.reference.as_deref()),
-            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -78,9 +81,12 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
-            return_of: convert_return(entry.reference.as_deref()),
-            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -94,9 +100,12 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
-            return_of: convert_return(entry.reference.as_deref()),
-            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
         }
     }
 }
@@ -106,7 +115,7 @@ fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
 }
 
 /// Returns `None` before the end of the statement.
-pub(crate) fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
+fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
     (cursor.section == StatementSection::End).then(|| api::StatementTotals {
         credits: render_tally(cursor.currency, cursor.credits),
         debits: render_tally(cursor.currency, cursor.debits),

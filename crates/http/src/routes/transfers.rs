@@ -11,8 +11,9 @@ use utoipa::IntoParams;
 use zledger_api::{
     self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, RegionName, Uuid,
 };
-use zledger_types::service::{ServiceError, TransferRecord};
-use zledger_types::{AccountIdError, BankId, Genesis, Principal, RegionId, TransferId};
+use zledger_types::{
+    AccountIdError, BankId, Genesis, Principal, RegionId, ServiceError, TransferId, TransferRecord,
+};
 
 use super::{BatchQuery, Caller, Shared, Writer};
 use crate::{
@@ -21,7 +22,6 @@ use crate::{
     decode::{PathParameter, Query},
     error::{Error, Result},
     render::encode_json,
-    service::Service,
     validate::{Validator, validate_list},
 };
 
@@ -34,22 +34,6 @@ pub(crate) struct TransferQuery {
     bank: Option<u16>,
     /// The debit account's region. Required if the sender has used the id in several regions.
     source_region: Option<RegionName>,
-}
-
-impl TransferQuery {
-    /// Reads the transfer whose id is the text `id`, if `principal` may read it.
-    pub(super) async fn read_transfer<B: Backend>(
-        &self,
-        service: &Service<B>,
-        principal: Principal,
-        id: &str,
-    ) -> Result<TransferRecord> {
-        let (id, source) = (parse_transfer_id(id)?, self.source_region.as_deref());
-        let selector = service
-            .validate(principal, |service| Selector::new(service, self.bank, source))
-            .await?;
-        selector.read_transfer(&*service.backend, id).await
-    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -137,9 +121,11 @@ pub(crate) async fn get_transfer<B: Backend>(
     Query(query): Query<TransferQuery>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
-    let record = query.read_transfer(&service, principal, &id).await?;
-    let sender = record.transfer.debit_account.bank();
-    let receipt = service.backend.create_receipt(sender, record.position).await?;
+    let id = parse_transfer_id(&id)?;
+    let source = query.source_region.as_deref();
+    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
+    let record = selector.read_transfer(&*service.backend, id).await?;
+    let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
 
@@ -157,8 +143,7 @@ pub(crate) async fn get_proof<B: Backend>(
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
     let source = query.source_region.as_deref();
-    let selector =
-        service.validate(principal, |service| Selector::new(service, query.bank, source)).await?;
+    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
     let sender = selector.sender;
     // This check comes first, because even an error of the prover can reveal that the id exists.
     let is_receiver = matches!(principal, Principal::Bank(bank) if bank != sender);
@@ -166,13 +151,12 @@ pub(crate) async fn get_proof<B: Backend>(
         true => Some(selector.read_transfer(&*service.backend, id).await?.transfer),
         false => None,
     };
-    let source =
-        readable.as_ref().map(|readable| readable.debit_account.region()).or(selector.source);
+    let source = readable.as_ref().map(|it| it.debit_account.region()).or(selector.source);
     let proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
     // The receiver gets only the transfer that it was authorized to read.
     let proven = proof.proof.steps.first().and_then(|step| step.event.get_transfer());
     if readable.is_some_and(|readable| proven != Some(&readable)) {
-        return Err(create_unknown_transfer_error(sender, id));
+        return Err(report_unknown_transfer(sender, id));
     }
     Ok(encode_json(&service.renderer.render_proof(&proof)?))
 }
@@ -205,8 +189,7 @@ impl Selector {
         id: TransferId,
     ) -> Result<TransferRecord> {
         let records = backend.read_transfers(self.sender, vec![id]).await?.remove(0);
-        self.select_record(records, "id")?
-            .ok_or_else(|| create_unknown_transfer_error(self.sender, id))
+        self.select_record(records, "id")?.ok_or_else(|| report_unknown_transfer(self.sender, id))
     }
 
     /// Returns the one match among `records`, which have the id in `field`. A record that the caller
@@ -224,19 +207,18 @@ impl Selector {
         if records.len() <= 1 {
             return Ok(records.pop());
         }
-        let names =
-            records.iter().map(|record| self.genesis.get_region_name(get_source(record)).into());
+        let names = records.iter().map(|it| self.genesis.get_region_name(get_source(it)).into());
         let Error(problem) = ServiceError::AmbiguousId(names.collect()).into();
         Err(problem.with_field(field).with_value(records[0].transfer.id).into())
     }
 }
 
-fn create_unknown_transfer_error(sender: BankId, id: TransferId) -> Error {
+fn report_unknown_transfer(sender: BankId, id: TransferId) -> Error {
     let detail = format!("this region has no such transfer from bank {sender}");
     Error::for_field(ProblemCode::NotFound, "id", id, detail)
 }
 
-pub(super) fn parse_transfer_id(text: &str) -> Result<TransferId> {
+fn parse_transfer_id(text: &str) -> Result<TransferId> {
     let result = text.parse::<Uuid>().map(TransferId::from);
     result
         .map_err(|error| Error::for_invalid_field("id", text, format!("expected a UUID: {error}")))

@@ -5,8 +5,7 @@ use uuid::Uuid;
 use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
 };
-use zledger_types::service::{Status, TransferRecord};
-use zledger_types::{BankId, Position, Reason, RegionId, Transfer};
+use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
@@ -24,17 +23,12 @@ fn parse_query(content: &str) -> StatusQuery {
     }
 }
 
-fn respond_to_query(content: &str, settled: &[Transfer]) -> String {
+fn answer_query(content: &str, settled: &[Transfer]) -> String {
     let query = parse_query(content);
-    let matches =
-        settled.iter().filter(|transfer| query.list_transfer_ids().any(|id| id == transfer.id));
+    let matches = settled.iter().filter(|it| query.list_transfer_ids().any(|id| id == it.id));
     let position = Position { height: 1, index: 0 };
-    let create_record = |recorded: &Transfer| TransferRecord {
-        time_ms: 0,
-        transfer: recorded.clone(),
-        status: Status::Settled,
-        position,
-    };
+    let create_record =
+        |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
     let records: Vec<_> = matches.map(create_record).collect();
     let records = Vec::from_iter(&records);
     format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
@@ -102,21 +96,21 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
                  <OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
     let by_uetr = format!("<OrgnlUETR>{UETR}</OrgnlUETR>");
     let mut transfers = create_transfers(edit_message(&[]));
-    assert_eq!(respond_to_query(&by_uetr, &[]), "PDNG AG09");
-    assert_eq!(respond_to_query(&by_uetr, &transfers), "ACSC");
-    assert_eq!(respond_to_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
+    assert_eq!(answer_query(&by_uetr, &[]), "PDNG AG09");
+    assert_eq!(answer_query(&by_uetr, &transfers), "ACSC");
+    assert_eq!(answer_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
 
     let cover = edit_message(&[("FIToFICstmrCdtTrf", "FICdtTrf"), ("pacs.008", "pacs.009")]);
     transfers.extend(create_transfers(cover));
-    assert_eq!(respond_to_query(&by_uetr, &transfers), "PDNG NARR");
-    assert_eq!(respond_to_query(&format!("{group}{by_uetr}"), &transfers), "ACSC");
+    assert_eq!(answer_query(&by_uetr, &transfers), "PDNG NARR");
+    assert_eq!(answer_query(&format!("{group}{by_uetr}"), &transfers), "ACSC");
 
     let by_message = format!("{group}<OrgnlEndToEndId>E-1</OrgnlEndToEndId>");
     let transfers =
         create_transfers(format_message(&vec![format_transaction().replace(UETR, ""); 2]));
-    assert_eq!(respond_to_query(&by_message, &transfers[..1]), "ACSC");
-    assert_eq!(respond_to_query(&by_message, &transfers[1..]), "PDNG NARR");
-    assert_eq!(respond_to_query(&by_message, &transfers), "PDNG NARR");
+    assert_eq!(answer_query(&by_message, &transfers[..1]), "ACSC");
+    assert_eq!(answer_query(&by_message, &transfers[1..]), "PDNG NARR");
+    assert_eq!(answer_query(&by_message, &transfers), "PDNG NARR");
 }
 
 #[test]
@@ -132,7 +126,6 @@ fn a_report_keeps_text_and_has_a_group_status() {
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
     let transactions = [PaymentStatus::Settled, PaymentStatus::Rejected(reason.clone())];
     let report = StatusReport {
-        settlement_times: Default::default(),
         original: parse_message(edit_message(&[]).as_bytes()).unwrap().header,
         transactions: Ok(transactions.map(create_report).into()),
         receipts: Vec::new(),
@@ -171,10 +164,10 @@ fn a_query_is_answered_only_about_the_payment_that_it_describes() {
         (describe(&format_account("CdtrAcct", "fra:3:31")), "PDNG NARR"),
     ] {
         let query = format!("<OrgnlUETR>{UETR}</OrgnlUETR>{content}");
-        assert_eq!(respond_to_query(&query, &transfers), expected, "{content}");
+        assert_eq!(answer_query(&query, &transfers), expected, "{content}");
     }
     let by_ledger_id = format!("<ClrSysRef>{}</ClrSysRef>", UETR.replace('-', ""));
-    assert_eq!(respond_to_query(&by_ledger_id, &transfers), "ACSC");
+    assert_eq!(answer_query(&by_ledger_id, &transfers), "ACSC");
 }
 
 #[test]
@@ -193,22 +186,14 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
     let transfer = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
     let check_report = |message: &str, count| {
         let position = Position { height: 1, index: 0 };
-        let record = TransferRecord {
-            time_ms: 0,
-            transfer: transfer.clone(),
-            status: Status::Settled,
-            position,
-        };
+        let record =
+            TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
         let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
         let reports =
             (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
         let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
-        let report = StatusReport {
-            settlement_times: Default::default(),
-            original,
-            transactions: Ok(reports.collect()),
-            receipts: Vec::new(),
-        };
+        let report =
+            StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
         let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
         let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
         ReportSummary::parse(&bytes)

@@ -1,104 +1,85 @@
-//! Chooses the checkpoint that the mirror replicas are to reach, and proposes it once they have it.
+//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority has it.
 //!
-//! A mirror replica can only pin a checkpoint at which it stops, so the leader gives all of them
-//! the same target, and keeps it until it is readable or evidently out of reach.
+//! A holder can only pin a checkpoint at which it stops, so the leader gives all of them the same
+//! target, and keeps it until it is readable or evidently out of reach.
 
 use std::collections::BTreeMap;
 
-use zledger_types::view::RegionView;
-use zledger_types::{Control, RegionId};
+use zledger_types::{Control, RegionId, RegionView};
 
 use super::Context;
-use super::assignment::{MirrorReplicaAssigner, REPORT_TIMEOUT_MS};
+use super::assignment::{HolderAssigner, REPORT_TIMEOUT_MS};
 use super::feed::Feed;
-use crate::message::{MirrorReplicaMessage, MirrorReplicaStatus, SessionId};
+use crate::message::{HolderMessage, HolderStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
 
-/// Bounds the rate of the mirror replicas' commits.
+/// Bounds the rate of the holders' commits.
 const MIN_TARGET_INTERVAL_MS: u64 = 700;
 /// A target may be unreachable, such as after a scan at a later height.
 const TARGET_TIMEOUT_MS: u64 = 2500;
 const TARGET_RETRANSMISSION_TIMEOUT_MS: u64 = 250;
-/// How long a checkpoint that half of the mirror replicas have waits for the rest of those that are
-/// current.
-const STRAGGLER_TIMEOUT_MS: u64 = 1000;
 /// An origin whose head is the same in this many checkpoints is cut off, and no longer waited for.
 const CUT_OFF_CHECKPOINT_COUNT: u64 = 10;
 
-struct MirrorReplicaProgress {
-    status: MirrorReplicaStatus,
+struct HolderProgress {
+    status: HolderStatus,
     heard_at_ms: u64,
     send_target_at_ms: u64,
 }
 
 /// See the module documentation.
 pub struct Coordinator {
-    mirror_replicas: BTreeMap<u8, MirrorReplicaProgress>,
+    holders: BTreeMap<u8, HolderProgress>,
     target: Option<Target>,
     targeted_at_ms: u64,
     proposed_number: u64,
-    /// Since when a checkpoint has been waiting for stragglers.
-    waiting_since_ms: Option<u64>,
     scan_ids: SessionId,
     /// For each region, its height in the last target and the first target with that height.
     head_ages: BTreeMap<usize, (u64, u64)>,
-    pub assigner: MirrorReplicaAssigner,
+    pub assigner: HolderAssigner,
     pub feeds: BTreeMap<RegionId, Feed>,
 }
 
 impl Coordinator {
     pub fn new(config: &MirrorConfig, term: u64) -> Self {
         Self {
-            mirror_replicas: BTreeMap::new(),
+            holders: BTreeMap::new(),
             target: None,
             targeted_at_ms: 0,
             proposed_number: 0,
-            waiting_since_ms: None,
             scan_ids: SessionId { term, sequence: 0 },
             head_ages: BTreeMap::new(),
-            assigner: MirrorReplicaAssigner::new(term),
+            assigner: HolderAssigner::new(config.holder_count, term),
             feeds: config.iter_origins().map(|origin| (origin, Feed::new(origin))).collect(),
         }
     }
 
     /// `status` must have one origin per region.
-    pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: MirrorReplicaStatus) {
-        self.assigner.handle_report(now_ms, mirror_replica, Some(&status));
+    pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: HolderStatus) {
+        self.assigner.handle_report(now_ms, holder, Some(&status));
         for (origin, feed) in &mut self.feeds {
-            feed.handle_status(now_ms, mirror_replica, status.origins[origin.index()]);
+            feed.handle_status(now_ms, holder, status.origins[origin.index()]);
         }
-        let send_target_at_ms =
-            self.mirror_replicas.get(&mirror_replica).map_or(0, |old| old.send_target_at_ms);
-        let progress = MirrorReplicaProgress { status, heard_at_ms: now_ms, send_target_at_ms };
-        self.mirror_replicas.insert(mirror_replica, progress);
+        let send_target_at_ms = self.holders.get(&holder).map_or(0, |old| old.send_target_at_ms);
+        let progress = HolderProgress { status, heard_at_ms: now_ms, send_target_at_ms };
+        self.holders.insert(holder, progress);
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        let mirror_replica_count =
-            context.config.count_mirror_replicas(view.membership.get_current().members.len());
-        self.assigner.poll(
-            now_ms,
-            mirror_replica_count,
-            view.readable_checkpoint,
-            context.outbound,
-        );
-        self.mirror_replicas.retain(|&mirror_replica, progress| {
-            self.assigner.is_mirror_replica(mirror_replica)
-                && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
+        self.assigner.poll(now_ms, view.readable_checkpoint, context.outbox);
+        self.holders.retain(|&holder, progress| {
+            self.assigner.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
         });
         self.propose_if_durable(context, view);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
-        for (&mirror_replica, progress) in &mut self.mirror_replicas {
+        for (&holder, progress) in &mut self.holders {
             let has_target = progress.status.target_number == target.number;
             if !has_target && now_ms >= progress.send_target_at_ms {
                 progress.send_target_at_ms = now_ms + TARGET_RETRANSMISSION_TIMEOUT_MS;
-                context.outbound.send_to_mirror_replica(
-                    mirror_replica,
-                    MirrorReplicaMessage::Target(target.clone()),
-                );
+                context.outbox.send_to_holder(holder, HolderMessage::Target(target.clone()));
             }
         }
         for (origin, feed) in &mut self.feeds {
@@ -106,46 +87,23 @@ impl Coordinator {
                 *feed = Feed::new(*origin);
                 continue;
             };
-            let heights = (self.mirror_replicas.iter()).map(|(&mirror_replica, progress)| {
-                (mirror_replica, progress.status.origins[origin.index()].height)
+            let heights = (self.holders.iter()).map(|(&holder, progress)| {
+                (holder, progress.status.origins[origin.index()].height)
             });
             feed.poll(context, head, heights.collect(), &mut self.scan_ids);
         }
     }
 
-    /// Mirror replicas drop the readable checkpoint when it advances. So it waits for all that have
-    /// it, and any minority can crash at any time without taking its last copy.
     fn propose_if_durable(&mut self, context: &mut Context, view: &RegionView) {
         let member_count = view.membership.get_current().members.len();
-        let min_count =
-            member_count.min(context.config.count_mirror_replicas(member_count)).div_ceil(2);
-        let iter_numbers = || {
-            self.mirror_replicas
-                .values()
-                .flat_map(|mirror_replica| &mirror_replica.status.checkpoints)
-        };
+        let majority = member_count.min(context.config.holder_count.into()) / 2 + 1;
+        let iter_numbers = || self.holders.values().flat_map(|holder| &holder.status.checkpoints);
         let durable = iter_numbers()
             .filter(|&&number| number > self.proposed_number.max(view.readable_checkpoint))
-            .filter(|&number| iter_numbers().filter(|&other| other == number).count() >= min_count);
-        let Some(&highest) = durable.clone().max() else {
-            self.waiting_since_ms = None;
-            return;
-        };
-        let is_complete = |number: &&u64| {
-            let mut pinned = self
-                .mirror_replicas
-                .values()
-                .map(|mirror_replica| &mirror_replica.status.checkpoints);
-            pinned.all(|numbers| {
-                numbers.contains(number) || !numbers.contains(&view.readable_checkpoint)
-            })
-        };
-        let since_ms = *self.waiting_since_ms.get_or_insert(context.now_ms);
-        let is_overdue = context.now_ms >= since_ms + STRAGGLER_TIMEOUT_MS;
-        if let Some(&number) = durable.filter(is_complete).max().or(is_overdue.then_some(&highest))
-        {
-            (self.proposed_number, self.waiting_since_ms) = (number, None);
-            context.outbound.0.push(MirrorOutput::Propose(Control::SetReadableCheckpoint(number)));
+            .filter(|&number| iter_numbers().filter(|&other| other == number).count() >= majority);
+        if let Some(&number) = durable.max() {
+            self.proposed_number = number;
+            context.outbox.0.push(MirrorOutput::Propose(Control::SetReadableCheckpoint(number)));
         }
     }
 

@@ -1,21 +1,21 @@
-//! Advances the mirror replicas' copies of one origin to a target head.
+//! Advances the holders' copies of one origin to a target head.
 //!
-//! A mirror replica gets its changes from the first source that has them: the leader's buffer, the
+//! A holder gets its changes from the first source that has them: the leader's buffer, the
 //! origin's buffer, a third region's buffer if the origin does not reply, and last a scan.
 
 use std::collections::BTreeMap;
 
-use zledger_types::{PriorityClass, RegionId};
+use zledger_types::{Lane, RegionId};
 
 use super::Context;
 use super::scan_receiver::ScanReceiver;
 use crate::change_buffer::Delta;
-use crate::message::{MirrorReplicaMessage, OriginStatus, RegionMessage, SessionId};
+use crate::message::{HolderMessage, OriginStatus, RegionMessage, SessionId};
 use crate::target::TargetHead;
 
 const DELTA_RETRANSMISSION_TIMEOUT_MS: u64 = 500;
 const PULL_TIMEOUT_MS: u64 = 1000;
-/// The interval between pulls while a drain has priority.
+/// The interval between pulls while a replay has priority.
 const DEFERRED_PULL_INTERVAL_MS: u64 = 3000;
 
 /// A height whose successor is not in the leader's buffer.
@@ -31,9 +31,9 @@ pub struct Feed {
     origin: RegionId,
     gaps: BTreeMap<u64, Gap>,
     next_deferred_pull_at_ms: u64,
-    /// For each mirror replica, the `since_height` and the time of the last delta.
+    /// For each holder, the `since_height` and the time of the last delta.
     sent_deltas: BTreeMap<u8, (u64, u64)>,
-    /// A mirror replica takes part in at most one.
+    /// A holder takes part in at most one.
     pub scans: BTreeMap<SessionId, ScanReceiver>,
 }
 
@@ -48,8 +48,8 @@ impl Feed {
         }
     }
 
-    pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: OriginStatus) {
-        self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, mirror_replica, status));
+    pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: OriginStatus) {
+        self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, holder, status));
     }
 
     /// Records that a pull from the origin did not give the successor of `since_height`.
@@ -63,7 +63,7 @@ impl Feed {
         !self.scans.is_empty() || self.gaps.values().any(|gap| gap.needs_scan)
     }
 
-    /// `heights` maps each responsive mirror replica to its height.
+    /// `heights` maps each responsive holder to its height.
     pub fn poll(
         &mut self,
         context: &mut Context,
@@ -71,10 +71,9 @@ impl Feed {
         mut heights: BTreeMap<u8, u64>,
         session_ids: &mut SessionId,
     ) {
-        self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbound));
-        heights.retain(|&mirror_replica, &mut height| {
-            height < head.accounts_height
-                && !self.scans.values().any(|s| s.has_mirror_replica(mirror_replica))
+        self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbox));
+        heights.retain(|&holder, &mut height| {
+            height < head.accounts_height && !self.scans.values().any(|s| s.has_holder(holder))
         });
         let buffer = &context.buffers[self.origin.index()];
         let (covered, uncovered) =
@@ -97,25 +96,21 @@ impl Feed {
     ) {
         let origin = self.origin;
         let mut cached: Option<Delta> = None;
-        for (&mirror_replica, &height) in heights {
-            let is_in_flight =
-                self.sent_deltas.get(&mirror_replica).is_some_and(|&(since, at_ms)| {
-                    since == height && context.now_ms < at_ms + DELTA_RETRANSMISSION_TIMEOUT_MS
-                });
+        for (&holder, &height) in heights {
+            let is_in_flight = self.sent_deltas.get(&holder).is_some_and(|&(since, at_ms)| {
+                since == height && context.now_ms < at_ms + DELTA_RETRANSMISSION_TIMEOUT_MS
+            });
             if is_in_flight {
                 continue;
             }
-            self.sent_deltas.insert(mirror_replica, (height, context.now_ms));
+            self.sent_deltas.insert(holder, (height, context.now_ms));
             cached = cached.filter(|delta| delta.since_height == height).or_else(|| {
                 (context.buffers[origin.index()].coalesce_chain(height, head.accounts_height))
                     .inspect_err(|error| tracing::warn!(%error, %origin, "cannot coalesce changes"))
                     .ok()?
             });
             if let Some(delta) = cached.clone() {
-                context.outbound.send_to_mirror_replica(
-                    mirror_replica,
-                    MirrorReplicaMessage::Delta { origin, delta },
-                );
+                context.outbox.send_to_holder(holder, HolderMessage::Delta { origin, delta });
             }
         }
     }
@@ -133,12 +128,11 @@ impl Feed {
         let max_height = head.accounts_height;
         for region in context.config.iter_origins().filter(|&region| is_retry || region == origin) {
             let message = RegionMessage::Pull { origin, since_height, max_height };
-            context.outbound.send_to_region(region, PriorityClass::Control, message);
+            context.outbox.send_to_region(region, Lane::Control, message);
         }
     }
 
-    /// Empty mirror replicas never share a scan with others, which would then wait for every
-    /// account.
+    /// Empty holders never share a scan with others, which would then wait for every account.
     fn start_scan_if_needed(
         &mut self,
         now_ms: u64,

@@ -2,21 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{PriorityClass, RegionId};
+use zledger_types::{Lane, RegionId};
 
 use super::send_cursor::SendCursor;
 use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
-use crate::message::{MirrorOutputs, RegionMessage, ScanChunk, ScanRequest, SessionId};
+use crate::message::{Outbox, RegionMessage, ScanChunk, ScanRequest, SessionId};
 use crate::{AccountScan, MirrorOutput};
 
-/// The largest number of chunks that are sent and not yet written by the mirror replicas.
+/// The largest number of chunks that are sent and not yet written by the holders.
 pub const WINDOW_CHUNKS: u64 = 64;
 /// No chunk is added to a window of this size. It allows 16 MB/s at a round trip of 250 ms.
 const WINDOW_BYTES: usize = 4 << 20;
 const RETRANSMISSION_TIMEOUT_MS: u64 = 2000;
 /// A scan pins memory, so it ends when its requester is silent for this long.
 const REQUESTER_TIMEOUT_MS: u64 = 5000;
-/// The state machine answers at its next signing point. A request is repeated after this long.
+/// The state machine answers at its next seal. A request is repeated after this long.
 const ACCOUNT_SCAN_TIMEOUT_MS: u64 = 3000;
 
 /// Encodes an [`AccountScan`] as fast as the requester's window allows.
@@ -77,12 +77,12 @@ impl ScanSender {
     }
 
     /// Encodes at most one chunk, and sends those that are due.
-    pub fn poll(&mut self, now_ms: u64, outbound: &mut MirrorOutputs) {
+    pub fn poll(&mut self, now_ms: u64, outbox: &mut Outbox) {
         if let AccountSource::Pending { request_at_ms } = &mut self.accounts
             && now_ms >= *request_at_ms
         {
             *request_at_ms = now_ms + ACCOUNT_SCAN_TIMEOUT_MS;
-            outbound.0.push(MirrorOutput::RequestScan { since_height: self.request.since_height });
+            outbox.0.push(MirrorOutput::RequestScan { since_height: self.request.since_height });
         }
         let window_bytes: usize = self.window.values().map(|c| c.accounts.get_byte_count()).sum();
         if (self.window.len() as u64) < WINDOW_CHUNKS && window_bytes < WINDOW_BYTES {
@@ -90,7 +90,7 @@ impl ScanSender {
         }
         for (_, chunk) in self.window.range(self.cursor.poll_indexes(now_ms, self.encoded_count)) {
             let message = RegionMessage::ScanChunk(chunk.clone());
-            outbound.send_to_region(self.requester, PriorityClass::Background, message);
+            outbox.send_to_region(self.requester, Lane::Background, message);
         }
     }
 

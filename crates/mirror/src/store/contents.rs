@@ -1,11 +1,9 @@
-//! The layers and checkpoints of one mirror replica at one moment.
+//! The layers and checkpoints of one holder at one moment.
 
-use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::AccountId;
-use zledger_types::service::RemoteAccount;
+use zledger_types::{AccountId, RemoteAccount};
 
 use super::layer::Layer;
 
@@ -13,8 +11,8 @@ use super::layer::Layer;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinnedCheckpoint {
     pub number: u64,
-    /// Indexed by region. The mirror replica's own region, a stopped region and an optional one
-    /// that the mirror replica lacked have `None`.
+    /// Indexed by region. The holder's own region, a stopped region and an optional one that
+    /// the holder lacked have `None`.
     pub heads: Vec<Option<PinnedHead>>,
 }
 
@@ -39,30 +37,20 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Returns `None` if checkpoint `number` is not pinned, or a layer is corrupted. The only error
-    /// is [`io::ErrorKind::WouldBlock`].
-    pub fn read_account(&self, id: AccountId, number: u64) -> io::Result<Option<RemoteAccount>> {
+    /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged.
+    pub fn read_account(&self, id: AccountId, number: u64) -> Option<RemoteAccount> {
         let origin = id.region().index();
-        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number);
-        let Some(head) = checkpoint.and_then(|pinned| *pinned.heads.get(origin)?) else {
-            return Ok(None);
-        };
+        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number)?;
+        let head = (*checkpoint.heads.get(origin)?)?;
         let layers = self.layers[origin].iter().filter(|layer| layer.height() <= head.layer_height);
         let mut account = None;
         for layer in layers.rev() {
-            account = match layer.find_account(id) {
-                Ok(account) => account,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
-                Err(error) => {
-                    layer.mark_corrupted(&error);
-                    return Ok(None);
-                }
-            };
+            account = layer.find_account(id).inspect_err(|error| layer.mark_damaged(error)).ok()?;
             if account.is_some() {
                 break;
             }
         }
-        Ok(Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms }))
+        Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms })
     }
 
     /// Returns the height of the highest layer of `origin`, or 0.

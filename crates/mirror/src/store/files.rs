@@ -84,7 +84,7 @@ impl DataFile {
     }
 }
 
-/// All data files of one mirror replica. Files from before a restart are never appended to.
+/// All data files of one holder. Files from before a restart are never appended to.
 pub struct FileSet {
     disk: Arc<dyn Disk>,
     files: BTreeMap<u64, Arc<DataFile>>,
@@ -126,7 +126,7 @@ impl FileSet {
         Ok(self.shared.insert(file).clone())
     }
 
-    /// Starts a new shared file with the next small layer, in case the current one is corrupted.
+    /// Starts a new shared file with the next small layer, in case the current one is damaged.
     pub fn close_shared_file(&mut self) {
         self.shared = None;
     }

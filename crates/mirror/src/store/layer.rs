@@ -23,7 +23,7 @@ pub struct LayerDescriptor {
 #[derive(Serialize, Deserialize)]
 pub struct PageEntry {
     first_id: AccountId,
-    pub last_id: AccountId,
+    last_id: AccountId,
     extent: Extent,
 }
 
@@ -36,7 +36,7 @@ pub struct Layer {
     pub descriptor: LayerDescriptor,
     pub runs: Vec<Run>,
     file: Arc<DataFile>,
-    is_corrupted: AtomicBool,
+    is_damaged: AtomicBool,
 }
 
 impl Layer {
@@ -44,20 +44,20 @@ impl Layer {
         let file = files.get_file(descriptor.file_id)?;
         let runs = postcard::from_bytes_exact(&file.read(descriptor.index)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.to_string()))?;
-        Ok(Self { descriptor, runs, file, is_corrupted: false.into() })
+        Ok(Self { descriptor, runs, file, is_damaged: false.into() })
     }
 
     pub fn height(&self) -> u64 {
         self.descriptor.height
     }
 
-    pub fn is_corrupted(&self) -> bool {
-        self.is_corrupted.load(Relaxed)
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
     }
 
-    /// Records a read error, so that the mirror replica discards the layer.
-    pub fn mark_corrupted(&self, error: &io::Error) {
-        if !self.is_corrupted.swap(true, Relaxed) {
+    /// Records a read error, so that the holder discards the layer.
+    pub fn mark_damaged(&self, error: &io::Error) {
+        if !self.is_damaged.swap(true, Relaxed) {
             tracing::warn!(%error, height = self.height(), "a mirror layer is damaged");
         }
     }
@@ -125,6 +125,6 @@ impl LayerWriter {
         postcard::to_extend(&runs, &mut encoded_index).expect("runs have known lengths");
         let index = file.append([&encoded_index[..]].into_iter())?[0];
         let descriptor = LayerDescriptor { height, account_count, file_id: file.id, index };
-        Ok(Layer { descriptor, runs, file, is_corrupted: false.into() })
+        Ok(Layer { descriptor, runs, file, is_damaged: false.into() })
     }
 }

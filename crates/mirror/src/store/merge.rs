@@ -16,7 +16,7 @@ use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS, PageDecoder};
 const MIN_MERGED_LAYERS: usize = 4;
 /// A layer is merged once it is at most this many times as large as all higher ones together.
 const SIZE_RATIO: u64 = 3;
-/// A merge of more accounts has its own file, and is deferred during a drain.
+/// A merge of more accounts has its own file, and is deferred during a replay.
 const MAX_SMALL_MERGE_ACCOUNTS: u64 = 200_000;
 
 /// Adjacent layers of one origin.
@@ -55,24 +55,6 @@ impl MergePlan {
 pub struct Merge {
     pub plan: MergePlan,
     pub writer: LayerWriter,
-    pub accounts: MergedAccounts,
-}
-
-impl Merge {
-    pub fn new(plan: MergePlan, contents: &Contents, writer: LayerWriter) -> Self {
-        let accounts =
-            MergedAccounts::new(&contents.layers[plan.origin][plan.layers.clone()], None);
-        Self { plan, writer, accounts }
-    }
-
-    /// Releases the input layers, so that their files can be removed.
-    pub fn into_output(self) -> (MergePlan, LayerWriter) {
-        (self.plan, self.writer)
-    }
-}
-
-/// The accounts of adjacent layers, in increasing order of id, each from its highest layer.
-pub struct MergedAccounts {
     /// Those of higher layers come first, and so win among equal ids.
     cursors: Vec<RunCursor>,
     /// The id of each cursor's current account, with the cursor's index.
@@ -80,22 +62,20 @@ pub struct MergedAccounts {
     last_id: Option<AccountId>,
 }
 
-impl MergedAccounts {
-    /// Skips the ids up to `after_id`.
-    pub fn new(layers: &[Arc<Layer>], after_id: Option<AccountId>) -> Self {
-        let cursors: Vec<_> = (layers.iter().rev())
-            .flat_map(|layer| {
-                (0..layer.runs.len()).map(move |run| RunCursor::new(layer.clone(), run, after_id))
-            })
+impl Merge {
+    pub fn new(plan: MergePlan, contents: &Contents, writer: LayerWriter) -> Self {
+        let inputs = contents.layers[plan.origin][plan.layers.clone()].iter().rev();
+        let cursors: Vec<_> = inputs
+            .flat_map(|layer| (0..layer.runs.len()).map(|run| RunCursor::new(layer.clone(), run)))
             .collect();
         let heap = (cursors.iter().enumerate())
             .filter_map(|(index, cursor)| Some(Reverse((cursor.current?.id, index))))
             .collect();
-        Self { cursors, heap, last_id: None }
+        Self { plan, writer, cursors, heap, last_id: None }
     }
 
-    /// Returns the next merged accounts. They are incomplete if an input is now marked as
-    /// corrupted, and the caller must then discard the merge.
+    /// Returns the next merged accounts. They are incomplete if an input is now marked as damaged,
+    /// and the caller must then discard the merge.
     pub fn read_chunk(&mut self) -> Chunk {
         let mut accounts = Vec::new();
         for _ in 0..MAX_CHUNK_ACCOUNTS {
@@ -117,9 +97,14 @@ impl MergedAccounts {
     pub fn is_finished(&self) -> bool {
         self.heap.is_empty()
     }
+
+    /// Releases the input layers, so that their files can be removed.
+    pub fn into_output(self) -> (MergePlan, LayerWriter) {
+        (self.plan, self.writer)
+    }
 }
 
-/// A position in one run. It ends early at a corrupted page, and marks the layer.
+/// A position in one run. It ends early at a damaged page, and marks the layer.
 struct RunCursor {
     layer: Arc<Layer>,
     run_index: usize,
@@ -129,21 +114,16 @@ struct RunCursor {
 }
 
 impl RunCursor {
-    fn new(layer: Arc<Layer>, run_index: usize, after_id: Option<AccountId>) -> Self {
-        let next_page_index =
-            layer.runs[run_index].partition_point(|entry| Some(entry.last_id) <= after_id);
+    fn new(layer: Arc<Layer>, run_index: usize) -> Self {
         let page = PageDecoder::default();
-        let mut cursor = Self { layer, run_index, next_page_index, page, current: None };
+        let mut cursor = Self { layer, run_index, next_page_index: 0, page, current: None };
         cursor.advance();
-        while cursor.current.is_some_and(|account| Some(account.id) <= after_id) {
-            cursor.advance();
-        }
         cursor
     }
 
     fn advance(&mut self) {
         self.current = self.read_account().unwrap_or_else(|error| {
-            self.layer.mark_corrupted(&error);
+            self.layer.mark_damaged(&error);
             None
         });
     }

@@ -8,18 +8,16 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zledger_mirror::{Mirror, MirrorConfig, MirrorOutput, MirrorReader};
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::service::RemoteAccount;
-use zledger_types::view::{ChannelView, GlobalState, PeerView, RegionView};
 use zledger_types::*;
 
 use crate::metered_disk::{Counters, Metered};
 use crate::model::{Model, create_id};
 
 const TICK_MS: u64 = 10;
-const SIGNING_POINT_INTERVAL_MS: u64 = 20;
+const SEAL_INTERVAL_MS: u64 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 const ONE_WAY_DELAY_MS: u64 = 120;
-pub const MIRROR_REPLICA_COUNT: usize = 4;
+pub const HOLDER_COUNT: usize = 3;
 pub const REPLICA_COUNT: usize = 7;
 
 pub struct Replica {
@@ -37,7 +35,7 @@ pub struct RegionState {
     pub model: Model,
     pub replicas: Vec<Replica>,
     pub view: RegionView,
-    pub changes_per_signing_point: usize,
+    pub changes_per_seal: usize,
     pub is_cut_off: bool,
     /// The peer whose messages are lost on the way to this region.
     pub unheard_region: Option<usize>,
@@ -83,10 +81,10 @@ fn create_genesis(region_count: usize) -> Genesis {
 fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -> RegionState {
     let region_count = genesis.regions().len();
     let create_replica = |replica| {
-        let (genesis, mirror_replica_count) = (genesis.clone(), 3);
+        let (genesis, holder_count) = (genesis.clone(), HOLDER_COUNT as u8);
         let memory_disk = MemoryDisk::new();
         Replica {
-            config: MirrorConfig { genesis, region, replica, mirror_replica_count },
+            config: MirrorConfig { genesis, region, replica, holder_count },
             disk: Arc::new(memory_disk.clone()),
             memory_disk,
             counters: Arc::default(),
@@ -107,7 +105,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
             readable_checkpoint: 0,
             administration: Default::default(),
         },
-        changes_per_signing_point: 5,
+        changes_per_seal: 5,
         is_cut_off: false,
         unheard_region: None,
         leader: 0,
@@ -209,28 +207,25 @@ impl Cluster {
         self.now_ms - start_ms
     }
 
-    /// Runs until every running mirror replica of `regions` serves a checkpoint that does not exist
-    /// yet.
+    /// Runs until every running holder of `regions` serves a checkpoint that does not exist yet.
     #[track_caller]
     pub fn run_until_current(&mut self, timeout_ms: u64, regions: &[usize]) -> u64 {
         let number = self.checkpoints.len() as u64 + 1;
         self.run_until(timeout_ms, |cluster| {
             regions.iter().all(|&region| {
                 let state = &cluster.regions[region];
-                let mut running = cluster.list_mirror_replicas(region).into_iter();
+                let mut running = cluster.list_holders(region).into_iter();
                 state.view.readable_checkpoint >= number
-                    && running.all(|mirror_replica| cluster.can_serve(region, mirror_replica))
+                    && running.all(|holder| cluster.can_serve(region, holder))
             })
         })
     }
 
     /// Lists the running replicas that have mirror files.
-    pub fn list_mirror_replicas(&self, region: usize) -> Vec<usize> {
+    pub fn list_holders(&self, region: usize) -> Vec<usize> {
         let replicas = &self.regions[region].replicas;
-        let is_mirror_replica = |replica: &Replica| {
-            replica.process.is_some() && !replica.disk.list().unwrap().is_empty()
-        };
-        (0..REPLICA_COUNT).filter(|&index| is_mirror_replica(&replicas[index])).collect()
+        let is_holder = |it: &Replica| it.process.is_some() && !it.disk.list().unwrap().is_empty();
+        (0..REPLICA_COUNT).filter(|&index| is_holder(&replicas[index])).collect()
     }
 
     pub fn can_serve(&self, region: usize, replica: usize) -> bool {
@@ -271,8 +266,8 @@ impl Cluster {
             self.commit_checkpoint();
         }
         for region in 0..self.regions.len() {
-            if self.now_ms.is_multiple_of(SIGNING_POINT_INTERVAL_MS) {
-                self.add_signing_point(region, self.regions[region].changes_per_signing_point);
+            if self.now_ms.is_multiple_of(SEAL_INTERVAL_MS) {
+                self.seal(region, self.regions[region].changes_per_seal);
             }
             (0..REPLICA_COUNT).for_each(|replica| self.poll_replica(region, replica));
             self.verify_random_read(region);
@@ -288,13 +283,13 @@ impl Cluster {
             _ => self.random.random_range(0..model.account_count + 5),
         };
         let replica = self.random.random_range(0..REPLICA_COUNT);
-        let has_response = origin != region && self.verify_read(region, replica, origin, index);
-        self.verified_read_count += u64::from(has_response);
+        let is_answered = origin != region && self.verify_read(region, replica, origin, index);
+        self.verified_read_count += u64::from(is_answered);
     }
 
-    pub fn add_signing_point(&mut self, region: usize, change_count: usize) {
+    pub fn seal(&mut self, region: usize, change_count: usize) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
-        let changes = Arc::new(state.model.add_signing_point(change_count, &mut self.random));
+        let changes = Arc::new(state.model.seal(change_count, &mut self.random));
         state.iter_mirrors().for_each(|mirror| mirror.handle_changes(changes.clone()));
         state.publish_view(now);
         for since_height in std::mem::take(&mut state.scan_requests) {

@@ -14,10 +14,10 @@ use bytes::Bytes;
 use zledger_storage::{Fault, MemoryDisk};
 use zledger_types::{LinkMode, Now, RegionId};
 
-use crate::cluster::{Cluster, MIRROR_REPLICA_COUNT, REPLICA_COUNT};
+use crate::cluster::{Cluster, HOLDER_COUNT, REPLICA_COUNT};
 
 const ALL_REGIONS: &[usize] = &[0, 1, 2];
-/// More accounts than a change buffer takes from one signing point.
+/// More accounts than a change buffer takes from one seal.
 const LARGE_CHANGE_COUNT: usize = 200_000;
 
 fn start_loaded_cluster(account_counts: &[u64]) -> Cluster {
@@ -45,21 +45,21 @@ fn steady_state_follows_every_checkpoint_with_two_syncs_and_no_scan() {
     assert_eq!(checkpoint - first_checkpoint, 30);
     assert!(syncs - first_syncs <= 62, "{} syncs in 30 s", syncs - first_syncs);
     assert_eq!(count_scans(&cluster), scan_count);
-    for mirror_replica in 0..MIRROR_REPLICA_COUNT {
-        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
+    for holder in 0..HOLDER_COUNT {
+        assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
     }
-    assert!(!cluster.can_serve(0, MIRROR_REPLICA_COUNT));
+    assert!(!cluster.can_serve(0, HOLDER_COUNT));
 }
 
 #[test]
 fn idle_and_empty_regions_need_no_delta() {
     let mut cluster = Cluster::new(1, &[0, 100, 0]);
-    cluster.regions.iter_mut().for_each(|region| region.changes_per_signing_point = 0);
+    cluster.regions.iter_mut().for_each(|region| region.changes_per_seal = 0);
     cluster.run_until_current(10_000, ALL_REGIONS);
     let scan_count = count_scans(&cluster);
     cluster.elect_leader(0, 3);
     cluster.run_until_current(2500, ALL_REGIONS);
-    cluster.add_signing_point(1, 10);
+    cluster.seal(1, 10);
     cluster.run_for(3000);
     assert!((0..110).all(|index| cluster.verify_read(0, 1, 1, index)));
     assert_eq!(count_scans(&cluster), scan_count);
@@ -96,7 +96,7 @@ fn old_checkpoint_is_served_while_a_scan_is_deferred() {
     let peer = &mut cluster.regions[0].view.peers[1];
     (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
     let scan_count = count_scans(&cluster);
-    cluster.add_signing_point(1, LARGE_CHANGE_COUNT);
+    cluster.seal(1, LARGE_CHANGE_COUNT);
     cluster.run_until(70_000, |cluster| {
         assert!(cluster.can_serve(0, 1));
         count_scans(cluster) > scan_count
@@ -111,7 +111,7 @@ fn changes_too_large_to_push_are_pulled_without_a_scan() {
     let mut cluster = start_loaded_cluster(&[100, 200_000, 100]);
     let (first, scan_count) = (cluster.regions[0].view.readable_checkpoint, count_scans(&cluster));
     for round in 0..100 {
-        cluster.add_signing_point(1, if round % 20 == 0 { 60_000 } else { 2000 });
+        cluster.seal(1, if round % 20 == 0 { 60_000 } else { 2000 });
         cluster.run_for(100);
     }
     assert!(cluster.regions[0].view.readable_checkpoint >= first + 4);
@@ -119,7 +119,7 @@ fn changes_too_large_to_push_are_pulled_without_a_scan() {
 }
 
 #[test]
-fn slow_or_dead_mirror_replica_does_not_stop_a_scan() {
+fn slow_or_dead_holder_does_not_stop_a_scan() {
     for is_dead in [false, true] {
         let mut cluster = Cluster::new(1, &[0, 2_500_000]);
         cluster.regions[0].replicas[2].poll_interval_ms = 1500;
@@ -133,7 +133,7 @@ fn slow_or_dead_mirror_replica_does_not_stop_a_scan() {
 }
 
 #[test]
-fn wiped_mirror_replica_is_rebuilt_while_the_others_advance() {
+fn wiped_holder_is_rebuilt_while_the_others_advance() {
     let mut cluster = start_loaded_cluster(&[100, 300_000, 100]);
     let (start_ms, first) = (cluster.now_ms, cluster.regions[0].view.readable_checkpoint);
     cluster.replace_disk(0, 1, MemoryDisk::new());
@@ -149,51 +149,39 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.run_for(200);
     let readable = cluster.regions[0].view.readable_checkpoint;
-    (1..MIRROR_REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
-    (MIRROR_REPLICA_COUNT..REPLICA_COUNT).for_each(|standby| cluster.crash_replica(0, standby));
+    (1..HOLDER_COUNT).for_each(|holder| cluster.crash_replica(0, holder));
+    (HOLDER_COUNT..REPLICA_COUNT).for_each(|standby| cluster.crash_replica(0, standby));
     cluster.run_for(60_000);
     assert_eq!(cluster.regions[0].view.readable_checkpoint, readable);
     cluster.crash_replica(0, 0);
-    for mirror_replica in 0..MIRROR_REPLICA_COUNT {
-        cluster.start_replica(0, mirror_replica);
-        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
+    for holder in 0..HOLDER_COUNT {
+        cluster.start_replica(0, holder);
+        assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
     }
     cluster.run_until_current(10_000, &[0]);
 }
 
 #[test]
-fn mirror_replicas_that_stay_down_are_replaced_and_the_surplus_is_removed() {
+fn holders_that_stay_down_are_replaced_and_the_surplus_is_removed() {
     for (down_count, delay_ms) in [(1, 120_000), (2, 10_000), (3, 10_000)] {
         let mut cluster = start_loaded_cluster(&[2000; 3]);
-        (0..down_count).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
+        (0..down_count).for_each(|holder| cluster.crash_replica(0, holder));
         cluster.elect_leader(0, 6);
-        let expected: Vec<_> = (down_count..down_count + MIRROR_REPLICA_COUNT).collect();
-        let elapsed_ms = cluster
-            .run_until(delay_ms + 1000, |cluster| cluster.list_mirror_replicas(0) == expected);
+        let expected: Vec<_> = (down_count..down_count + HOLDER_COUNT).collect();
+        let elapsed_ms = cluster.run_until(delay_ms + 1000, |it| it.list_holders(0) == expected);
         assert!(elapsed_ms >= delay_ms);
         cluster.run_until_current(6000, &[0]);
 
-        (0..down_count).for_each(|mirror_replica| cluster.start_replica(0, mirror_replica));
-        cluster.start_replica(0, MIRROR_REPLICA_COUNT);
+        (0..down_count).for_each(|holder| cluster.start_replica(0, holder));
+        cluster.start_replica(0, 3);
         cluster.elect_leader(0, 0);
-        cluster.run_until(1000, |cluster| {
-            cluster.list_mirror_replicas(0).len() == MIRROR_REPLICA_COUNT
-        });
-        let mirror_replicas = cluster.list_mirror_replicas(0);
-        assert!(
-            mirror_replicas
-                .iter()
-                .filter(|&&mirror_replica| cluster.can_serve(0, mirror_replica))
-                .count()
-                >= 2
-        );
+        cluster.run_until(1000, |cluster| cluster.list_holders(0).len() == HOLDER_COUNT);
+        let holders = cluster.list_holders(0);
+        assert!(holders.iter().filter(|&&holder| cluster.can_serve(0, holder)).count() >= 2);
         cluster.run_until_current(6000, &[0]);
         let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
-        let mut listed: Vec<_> =
-            reader.list_mirror_replicas().into_iter().map(usize::from).collect();
-        listed.sort_unstable();
-        assert_eq!(listed, mirror_replicas);
-        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replicas[2], 1, index)));
+        assert!(reader.list_holders().into_iter().map(usize::from).eq(holders.iter().copied()));
+        assert!((0..2100).all(|index| cluster.verify_read(0, holders[2], 1, index)));
     }
 }
 
@@ -204,94 +192,18 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     cluster.run_for(2000);
     // Without their buffers, neither leader can supply region 2's accounts.
     cluster.start_replica(1, 0);
-    (0..2).for_each(|mirror_replica| cluster.replace_disk(0, mirror_replica, MemoryDisk::new()));
-    cluster.run_until_current(20_000, &[0]);
-    cluster.run_until_current(3000, &[0]);
-    for mirror_replica in 0..MIRROR_REPLICA_COUNT {
-        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 2, index)));
-    }
-
-    // Now no mirror replica has them either.
-    (0..MIRROR_REPLICA_COUNT)
-        .for_each(|mirror_replica| cluster.replace_disk(0, mirror_replica, MemoryDisk::new()));
+    (0..2).for_each(|holder| cluster.replace_disk(0, holder, MemoryDisk::new()));
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
     assert!(!cluster.verify_read(0, 1, 2, 0));
+    assert!((0..2100).all(|index| cluster.verify_read(0, 2, 2, index)));
+
     cluster.regions[2].is_cut_off = false;
     cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
 }
 
-/// Returns the replicas of region 0 that answer for both origins.
-fn list_serving(cluster: &Cluster) -> Vec<usize> {
-    let is_serving =
-        |&replica: &usize| (1..3).all(|origin| cluster.verify_read(0, replica, origin, 0));
-    (0..REPLICA_COUNT).filter(is_serving).collect()
-}
-
 #[test]
-fn readable_checkpoint_waits_for_a_slower_mirror_replica() {
-    let mut cluster = start_loaded_cluster(&[2000; 3]);
-    let first = cluster.regions[0].view.readable_checkpoint;
-    cluster.regions[0].replicas[3].poll_interval_ms = 170;
-    cluster.run_until(30_000, |cluster| {
-        assert_eq!(list_serving(cluster).len(), MIRROR_REPLICA_COUNT);
-        cluster.regions[0].view.readable_checkpoint >= first + 15
-    });
-}
-
-#[test]
-fn reads_survive_one_minority_after_another_in_an_outage() {
-    for (cut_off_region, fault_probability) in [(0, 0.0), (2, 0.0), (0, 0.1)] {
-        let mut cluster = start_loaded_cluster(&[100, 100_000, 100_000]);
-        cluster.regions[cut_off_region].is_cut_off = true;
-        cluster.fault_probability = fault_probability;
-        for _ in 0..3 {
-            let crashed = list_serving(&cluster)[..3].to_vec();
-            crashed.iter().for_each(|&mirror_replica| cluster.crash_replica(0, mirror_replica));
-            cluster.elect_leader(
-                0,
-                (0..REPLICA_COUNT).rfind(|replica| !crashed.contains(replica)).unwrap(),
-            );
-            cluster.run_until(60_000, |cluster| {
-                assert_ne!(list_serving(cluster), [0; 0], "region {cut_off_region} is cut off");
-                list_serving(cluster).len() == MIRROR_REPLICA_COUNT
-            });
-            crashed.iter().for_each(|&mirror_replica| {
-                cluster.replace_disk(0, mirror_replica, MemoryDisk::new())
-            });
-            cluster.run_for(5000);
-        }
-        for mirror_replica in list_serving(&cluster) {
-            assert!((0..100_100).step_by(7).all(|index| cluster.verify_read(
-                0,
-                mirror_replica,
-                2,
-                index
-            )));
-        }
-    }
-}
-
-#[test]
-fn corrupted_mirror_replica_is_repaired_in_an_outage() {
-    let mut cluster = start_loaded_cluster(&[100, 80_000, 100]);
-    cluster.run_for(5000);
-    cluster.regions[0].is_cut_off = true;
-    // The first mirror replica that replica 1 asks is corrupted too, and has not noticed.
-    for mirror_replica in [1, 2] {
-        let disk = cluster.regions[0].replicas[mirror_replica].disk.clone();
-        for name in disk.list().unwrap().iter().filter(|name| name.contains("data")) {
-            let file = disk.open(name).unwrap();
-            file.write_at(file.get_length().unwrap() / 2, &[0x55; 64]).unwrap();
-        }
-    }
-    assert!(!(0..80_000).all(|index| cluster.verify_read(0, 1, 1, index)));
-    cluster.run_for(15_000);
-    assert!((0..80_000).all(|index| cluster.verify_read(0, 1, 1, index)));
-}
-
-#[test]
-fn corrupted_page_is_detected_and_rebuilt() {
+fn damaged_page_is_detected_and_rebuilt() {
     let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
     let disk = cluster.regions[0].replicas[1].disk.clone();
     for name in disk.list().unwrap().iter().filter(|name| name.contains("data")) {
@@ -303,7 +215,7 @@ fn corrupted_page_is_detected_and_rebuilt() {
 }
 
 #[test]
-fn scrub_finds_a_corrupted_page_that_nobody_reads() {
+fn scrub_finds_a_damaged_page_that_nobody_reads() {
     let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
     let run_scrub = |cluster: &Cluster| {
         let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
@@ -323,7 +235,7 @@ fn scrub_finds_a_corrupted_page_that_nobody_reads() {
 }
 
 #[test]
-fn full_disk_pauses_only_its_mirror_replica() {
+fn full_disk_pauses_only_its_holder() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     let first = cluster.regions[0].view.readable_checkpoint;
     cluster.regions[0].replicas[0].memory_disk.set_fault(Some(Fault::StorageFull));
@@ -338,7 +250,7 @@ fn full_disk_pauses_only_its_mirror_replica() {
 fn merges_bound_the_disk_space() {
     let mut cluster = start_loaded_cluster(&[0, 5000, 0]);
     cluster.regions[2].is_cut_off = true;
-    cluster.regions[1].changes_per_signing_point = 100;
+    cluster.regions[1].changes_per_seal = 100;
     let written = cluster.regions[0].replicas[0].counters.clone();
     cluster.run_until(600_000, |cluster| {
         assert!(cluster.regions[0].replicas[0].memory_disk.get_used_bytes() < 9 << 20);

@@ -1,4 +1,4 @@
-//! Measures a mirror replica at full scale on the real file system. It needs 2 GB of disk.
+//! Measures a holder at full scale on the real file system. It needs 2 GB of disk.
 //!
 //! `cargo test --release -p zledger-mirror -- --ignored --nocapture`
 
@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use zledger_storage::{Disk, FileSystemDisk};
 
-use crate::cluster::{Cluster, MIRROR_REPLICA_COUNT};
+use crate::cluster::{Cluster, HOLDER_COUNT};
 
 const ACCOUNT_COUNT: u64 = 18_000_000;
 
@@ -16,17 +16,16 @@ const ACCOUNT_COUNT: u64 = 18_000_000;
 #[ignore = "a measurement"]
 fn measure_first_load_and_steady_state() {
     let mut cluster = Cluster::new(1, &[0, ACCOUNT_COUNT, ACCOUNT_COUNT]);
-    let directories = [(); MIRROR_REPLICA_COUNT].map(|()| tempfile::tempdir().unwrap());
-    for (mirror_replica, directory) in directories.iter().enumerate() {
+    let directories = [(); HOLDER_COUNT].map(|()| tempfile::tempdir().unwrap());
+    for (holder, directory) in directories.iter().enumerate() {
         let disk = FileSystemDisk::new(directory.path()).unwrap();
-        cluster.regions[0].replicas[mirror_replica].disk = Arc::new(disk);
-        cluster.start_replica(0, mirror_replica);
+        cluster.regions[0].replicas[holder].disk = Arc::new(disk);
+        cluster.start_replica(0, holder);
     }
     for origin in [1, 2] {
-        cluster.regions[origin].changes_per_signing_point = 120;
-        cluster.elect_leader(origin, MIRROR_REPLICA_COUNT);
-        (0..MIRROR_REPLICA_COUNT)
-            .for_each(|mirror_replica| cluster.crash_replica(origin, mirror_replica));
+        cluster.regions[origin].changes_per_seal = 120;
+        cluster.elect_leader(origin, HOLDER_COUNT);
+        (0..HOLDER_COUNT).for_each(|holder| cluster.crash_replica(origin, holder));
     }
     run_phase(&mut cluster, "load", |cluster| cluster.regions[0].view.readable_checkpoint > 1);
     run_phase(&mut cluster, "merge", |cluster| !cluster.has_background_work());
@@ -39,8 +38,8 @@ fn measure_first_load_and_steady_state() {
 }
 
 fn run_phase(cluster: &mut Cluster, name: &str, is_done: impl Fn(&Cluster) -> bool) {
-    let mirror_replica = &cluster.regions[0].replicas[0];
-    let (disk, counters) = (mirror_replica.disk.clone(), mirror_replica.counters.clone());
+    let holder = &cluster.regions[0].replicas[0];
+    let (disk, counters) = (holder.disk.clone(), holder.counters.clone());
     let (start, mut peak_bytes) = (Instant::now(), 0);
     let virtual_ms = cluster.run_until(200_000, |cluster| {
         peak_bytes = get_used_bytes(disk.as_ref()).max(peak_bytes);

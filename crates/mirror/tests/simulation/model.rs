@@ -9,7 +9,7 @@ use zledger_mirror::AccountScan;
 use zledger_types::*;
 
 const BANK_COUNT: u64 = 14;
-/// The first signing point, at which the initial accounts exist.
+/// The first seal, at which the initial accounts exist.
 pub const INITIAL_HEIGHT: u64 = 1;
 
 /// Accounts are identified by their index in opening order.
@@ -55,11 +55,7 @@ impl Model {
     }
 
     /// Opens or changes up to `change_count` accounts, of which a few are hot.
-    pub fn add_signing_point(
-        &mut self,
-        change_count: usize,
-        random: &mut StdRng,
-    ) -> AccountChanges {
+    pub fn seal(&mut self, change_count: usize, random: &mut StdRng) -> AccountChanges {
         let previous_height = self.height;
         self.height += random.random_range(1..4);
         let mut accounts = BTreeMap::new();
@@ -113,7 +109,6 @@ impl Model {
             blocks: TreeHead { size: self.height, root: Hash::default() },
             time_ms,
             accounts_height: self.accounts_height,
-            readmissions: None,
             totals: BTreeMap::new(),
             channels: Vec::new(),
             checkpoints: TreeHead::default(),

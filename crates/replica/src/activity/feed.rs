@@ -2,8 +2,7 @@
 
 use std::io;
 
-use zledger_types::BankId;
-use zledger_types::service::{EntryKind, FeedPage};
+use zledger_types::{BankId, EntryKind, FeedPage};
 
 use super::ActivityReader;
 use super::entries::{Activity, BorrowedEntry, visit_activity};

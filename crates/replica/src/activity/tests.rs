@@ -1,16 +1,11 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
-mod search;
-
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
-use zledger_types::service::{
-    AccountEntry, Direction, EntryKind, StatementEntry, StatementQuery, StatementSection,
-};
 use zledger_types::*;
 
 use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
@@ -32,7 +27,6 @@ struct Model {
     event_count: u32,
     /// The Unix time of the first block of each epoch after the first.
     epoch_starts_ms: Vec<u64>,
-    link_mode: LinkMode,
 }
 
 fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
@@ -62,9 +56,7 @@ impl Model {
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
-        let mut view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
-        view.peers.resize_with(3, Default::default);
-        view.channels.resize_with(3, Default::default);
+        let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
         Self {
             rng: SmallRng::seed_from_u64(1),
             history: History::new(log, files, index, &[0; 16], usize::MAX, view),
@@ -75,7 +67,6 @@ impl Model {
             results: BlockResults::default(),
             event_count: 0,
             epoch_starts_ms: Vec::new(),
-            link_mode: LinkMode::Connected,
         }
     }
 
@@ -160,7 +151,7 @@ impl Model {
         self.add_request(Request::IssueBulk(issuance), Outcome::Settled);
     }
 
-    /// Refuses the first transfer of the channel batch, and credits the second.
+    /// Refuses the first transfer of the parcel, and credits the second.
     fn add_hold_delivery(&mut self) {
         let transfers =
             vec![self.draw_transfer(RegionId(1), HOME), self.draw_transfer(RegionId(1), HOME)];
@@ -172,7 +163,7 @@ impl Model {
         self.add_command(
             Command::DeliverHolds(
                 RegionId(1),
-                HoldBatch { first_sequence: 0, time_ms, transfers, mask: None },
+                HoldParcel { first_sequence: 0, time_ms, transfers },
             ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );
@@ -192,9 +183,9 @@ impl Model {
         released.iter().for_each(|transfer| _ = self.expect_entry(EntryKind::Release, transfer));
         self.event_count += u32::from(!released.is_empty());
         let (count, refusals) = (transfers.len() as u32, vec![Refusal { offset: 0, reason }]);
-        let channel_batch = OutcomeBatch { first_sequence, count, refusals };
+        let parcel = OutcomeParcel { first_sequence, count, refusals };
         self.add_command(
-            Command::DeliverOutcomes(RegionId(channel as u8 + 1), channel_batch),
+            Command::DeliverOutcomes(RegionId(channel as u8 + 1), parcel),
             CommandResult::Resolved(vec![refunded.clone()]),
         );
     }
@@ -215,28 +206,18 @@ impl Model {
         }
         // An ignored delivery has no event, and gives the block the weight of a whole segment.
         if self.rng.random_bool(0.7) {
-            let channel_batch = OutcomeBatch { count: 1024, ..OutcomeBatch::default() };
-            self.add_command(
-                Command::DeliverOutcomes(RegionId(1), channel_batch),
-                CommandResult::Ignored,
-            );
+            let parcel = OutcomeParcel { count: 1024, ..OutcomeParcel::default() };
+            self.add_command(Command::DeliverOutcomes(RegionId(1), parcel), CommandResult::Ignored);
         }
         let next_block = Block { time_ms: self.block.time_ms, ..Block::default() };
         let block = std::mem::replace(&mut self.block, next_block);
         let (results, previous) = (std::mem::take(&mut self.results), Hash([0; 32]));
         let (time_ms, events) = (block.time_ms, TreeHead::default());
-        let header = BlockHeader {
-            region: HOME,
-            height,
-            previous,
-            time_ms,
-            is_signing_point: false,
-            events,
-        };
+        let header =
+            BlockHeader { region: HOME, height, previous, time_ms, is_sealed: false, events };
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
         let mut view = self.history.get_view();
-        Arc::make_mut(&mut view).peers[1].link.mode = self.link_mode;
         let epoch = LedgerTime::unpack(time_ms).epoch;
         if epoch > view.administration.time_epoch {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
@@ -260,8 +241,7 @@ impl Model {
         let later_starts_ms = self.epoch_starts_ms[time.epoch.into()..].iter();
         let time_ms =
             later_starts_ms.fold(time.unix_ms, |time_ms, start_ms| time_ms.min(*start_ms));
-        let original_time_ms =
-            entry.original_time_ms.map(|original_time_ms| original_time_ms.min(time_ms));
+        let original_time_ms = entry.original_time_ms.map(|it| it.min(time_ms));
         AccountEntry { time_ms, original_time_ms, ..entry.clone() }
     }
 
@@ -270,8 +250,7 @@ impl Model {
     }
 
     fn check_feed(&mut self, bank: BankId) {
-        let expected: Vec<_> =
-            self.entries.iter().filter(|entry| entry.account.bank() == bank).collect();
+        let expected: Vec<_> = self.entries.iter().filter(|it| it.account.bank() == bank).collect();
         let (start, limit) =
             (self.rng.random_range(0..=expected.len()), self.rng.random_range(1..500));
         let (reader, count) = (self.create_reader(), expected.len() as u64);
@@ -327,9 +306,7 @@ impl Model {
         for entry in own_entries.filter(|entry| entry.time_ms < query.to_ms.unwrap_or(u64::MAX)) {
             match entry.kind {
                 EntryKind::Hold => open_holds.push(entry.clone()),
-                EntryKind::Release | EntryKind::Refund => {
-                    open_holds.retain(|open_hold| open_hold.id != entry.id)
-                }
+                EntryKind::Release | EntryKind::Refund => open_holds.retain(|it| it.id != entry.id),
                 _ => {}
             }
             balance = match (entry.kind.get_direction(), entry.money.unwrap().0.get()) {
@@ -390,19 +367,17 @@ fn statements_book_each_entry_no_later_than_the_next_time_reset() {
 }
 
 #[test]
-fn verification_finds_corruption_in_every_file() {
+fn verification_finds_damage_in_every_file() {
     let mut model = Model::new();
     (0..1600).for_each(|_| model.append_block());
     model.run_maintainer(&mut ActivityMaintainer::default(), usize::MAX);
     let index = &model.history.files.activity;
     index.sync().unwrap();
-    let verify = || {
-        (0..index.get_max_item_count())
-            .try_for_each(|item_index| index.verify_items(item_index).map(drop))
-    };
+    let verify =
+        || (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop));
     let mut names = model.disk.list().unwrap();
     names.retain(|name| name.starts_with(super::NAME_PREFIX));
-    assert_eq!(names.len(), 23);
+    assert_eq!(names.len(), 10);
     for name in names {
         let (file, mut byte) = (model.disk.open(&name).unwrap(), [0]);
         let offset = file.get_length().unwrap() - 1;

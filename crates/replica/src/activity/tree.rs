@@ -8,7 +8,7 @@ use std::io;
 
 use zledger_types::AccountId;
 
-use super::node::{Level, NodeWriter, Posting};
+use super::node::Level;
 
 /// The number of children of a node: one for each bit of a posting's `children`.
 pub(super) const FANOUT: u64 = u32::BITS as u64;
@@ -44,34 +44,15 @@ impl Tree {
 
     /// Returns the balance of `account` after the first `leaf_count` leaves.
     pub fn sum_changes(&self, account: AccountId, leaf_count: u64) -> io::Result<u64> {
-        self.list_covering_nodes(leaf_count).into_iter().try_fold(
-            0_u64,
-            |balance, (level, node)| {
-                let change = level.find_posting(node, account)?.map_or(0, |posting| posting.change);
-                Ok(balance.wrapping_add_signed(change))
-            },
-        )
-    }
-
-    /// Returns the fewest nodes that cover exactly the first `leaf_count` leaves.
-    pub fn list_covering_nodes(&self, leaf_count: u64) -> Vec<(&Level, u64)> {
-        let (mut cover, mut covered_count) = (Vec::new(), 0);
+        let (mut balance, mut summed_count) = (0_u64, 0);
         for (level, nodes) in self.levels.iter().enumerate().rev() {
             let width = get_width(level);
-            for node in covered_count / width..nodes.node_count.min(leaf_count / width) {
-                cover.push((nodes, node));
-                covered_count = (node + 1) * width;
+            for node in summed_count / width..nodes.node_count.min(leaf_count / width) {
+                let change = nodes.find_posting(node, account)?.map_or(0, |it| it.change);
+                (balance, summed_count) = (balance.wrapping_add_signed(change), (node + 1) * width);
             }
         }
-        cover
-    }
-
-    /// Writes the next leaf, and returns its size. The caller then raises the level's `node_count`.
-    pub fn append_leaf(&self, mut postings: Vec<Posting>) -> io::Result<u64> {
-        postings.sort_by_key(|posting| posting.account);
-        let mut writer = NodeWriter::new(self.levels[0].clone());
-        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
-        writer.finish().map(|()| writer.byte_count)
+        Ok(balance)
     }
 
     /// Returns the first leaf from `first_leaf` on that has `account`, and its `children`.

@@ -1,27 +1,30 @@
 //! Proofs of another region's decisions, from the copy of its outcome stream that this region keeps.
 //!
-//! The path of a channel batch needs every leaf of the tree that the destination's head commits to.
-//! If the destination was ahead of the copy at a checkpoint, for example when the link failed, the
+//! The path of a parcel needs every leaf of the tree that the destination's head commits to. If
+//! the destination was ahead of the copy at a checkpoint, for example when the link failed, the
 //! proof uses the last checkpoint at which it was not. The same root commits to both.
 
 use std::io;
 use std::ops::Range;
 
 use zledger_merkle::{compute_tree_head, prove_inclusion};
+use zledger_state::CommandResult;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Command, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
+    Checkpoint, Command, EarlierCheckpoint, OutcomeParcel, OutcomeProof, RegionId, Transfer,
 };
 
 use super::{ExecutedBlock, History};
 
 impl History {
-    /// Appends the outcome batches that `block` applied. The state machine applies each channel
-    /// batch of a stream once and in order, so the copy has the same leaves as the original.
+    /// Appends the outcome parcels that `block` applied. The state machine applies each parcel of
+    /// a stream once and in order, so the copy has the same leaves as the original.
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
-        for (peer, channel_batch) in list_received_outcomes(block) {
-            let copy = &self.files.peers[peer.index()].received_outcomes;
-            copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
+        for pair in block.block.commands.iter().zip(&block.record.results.commands) {
+            if let (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(_)) = pair {
+                let copy = &self.files.peers[peer.index()].received_outcomes;
+                copy.append(&parcel.encode(), parcel.compute_hash())?;
+            }
         }
         Ok(())
     }
@@ -41,7 +44,7 @@ impl History {
             checkpoint
                 .cut
                 .get_channel(destination, source)
-                .map(|channel| channel.outcomes)
+                .map(|it| it.outcomes)
                 .unwrap_or_default()
         };
         let length = copy.records.len();
@@ -60,9 +63,9 @@ impl History {
         if index == tree.size || compute_tree_head(&copy.tree, tree.size)? != tree {
             return Ok(None);
         }
-        let channel_batch = self.read_outcomes(destination, index)?;
+        let parcel = self.read_outcomes(destination, index)?;
         let path = prove_inclusion(&copy.tree, index, tree.size)?;
-        Ok(Some(OutcomeProof { channel_batch, index, path, earlier }))
+        Ok(Some(OutcomeProof { parcel, index, path, earlier }))
     }
 
     fn prove_checkpoint(&self, number: u64, size: u64) -> io::Result<EarlierCheckpoint> {
@@ -70,27 +73,15 @@ impl History {
         Ok(EarlierCheckpoint { checkpoint: self.read_checkpoint(number)?, path })
     }
 
-    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
+    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeParcel> {
         let records = &self.files.peers[peer.index()].received_outcomes.records;
-        Ok(OutcomeBatch::decode(&records.read(index)?)?)
+        Ok(OutcomeParcel::decode(&records.read(index)?)?)
     }
-}
-
-/// Iterates over the outcome batches that `block` applied, each with the region that sent it.
-pub(super) fn list_received_outcomes(
-    block: &ExecutedBlock,
-) -> impl Iterator<Item = (RegionId, &OutcomeBatch)> {
-    block.block.commands.iter().zip(&block.record.results.commands).filter_map(|pair| match pair {
-        (Command::DeliverOutcomes(peer, channel_batch), result) if result.is_resolution() => {
-            Some((*peer, channel_batch))
-        }
-        _ => None,
-    })
 }
 
 /// Returns the first index for which `predicate` is false, or the end of the range. It must be true
 /// for a prefix of the range.
-pub(super) fn find_partition_point(
+fn find_partition_point(
     Range { mut start, mut end }: Range<u64>,
     predicate: impl Fn(u64) -> io::Result<bool>,
 ) -> io::Result<u64> {

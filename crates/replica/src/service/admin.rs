@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use zledger_types::Administration;
-use zledger_types::service::{RegionSettings, ServiceError};
+use zledger_types::{Administration, RegionSettings, ServiceError};
 
 use super::Service;
 use crate::Ports;
@@ -16,7 +15,7 @@ impl<P: Ports> Service<P> {
         self.context.history.get_view().administration.clone()
     }
 
-    /// Makes the replica transfer the leadership from now on, whenever it has it.
+    /// Makes the replica hand over the leadership from now on, whenever it has it.
     pub fn begin_shutdown(&self) {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
@@ -37,7 +36,6 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-        let disabled_detours = self.context.settings.disabled_detours.clone();
-        Ok(RegionSettings { administration, link, disabled_detours, time_ms: self.get_unix_ms() })
+        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
     }
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use zledger_types::service::{LimitRefusal, MemoryStatus, ServiceError};
-use zledger_types::{BankId, Request};
+use zledger_types::{BankId, LimitRefusal, MemoryStatus, Request, ServiceError};
 
 use super::Service;
 use crate::Ports;
@@ -37,7 +36,7 @@ impl<P: Ports> Service<P> {
         Ok(limiter.check_accounts(bank, new_count as u64).err())
     }
 
-    pub(super) fn create_limit_error(&self, refusal: LimitRefusal) -> ServiceError {
+    pub(super) fn report_refusal(&self, refusal: LimitRefusal) -> ServiceError {
         self.context.limiter.record_refusal(refusal.limit);
         ServiceError::Limited(refusal)
     }

@@ -4,8 +4,7 @@
 //! They serve availability. If a replica is replaced by an older release after a check, its peers
 //! send it nothing that it cannot decode, and it falls behind until it is upgraded again.
 
-use zledger_types::service::ServiceError;
-use zledger_types::{AdminAction, ProtocolVersion, RegionId, Request};
+use zledger_types::{AdminAction, ProtocolVersion, RegionId, Request, ServiceError};
 
 use super::Service;
 use crate::Ports;
@@ -22,24 +21,15 @@ impl<P: Ports> Service<P> {
 
     /// Fails if `requests` need a version that is not active, unless they can activate it.
     pub(super) async fn check_versions(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        if let Some(&AdminAction::ActivateProtocolVersion(version)) =
-            Request::find_sole_action(requests)
+        if let [Request::Administer(request)] = requests
+            && let AdminAction::ActivateProtocolVersion(version) = request.action
         {
             return self.check_activation(version).await;
         }
         let required = ProtocolVersion::find_highest(requests.iter().map(Request::get_version));
-        self.require_version(required).await
-    }
-
-    /// Fails unless the version `required` is active.
-    pub(super) async fn require_version(
-        &self,
-        required: ProtocolVersion,
-    ) -> Result<(), ServiceError> {
-        if required == ProtocolVersion::V1 || required <= self.get_protocol_version() {
-            return Ok(());
+        if required > self.get_protocol_version() {
+            self.wait_until_current().await?;
         }
-        self.wait_until_current().await?;
         let active = self.get_protocol_version();
         (required <= active).then_some(()).ok_or_else(|| {
             ServiceError::Unsupported(format!(
@@ -70,7 +60,7 @@ impl<P: Ports> Service<P> {
             let (name, to) =
                 (self.context.genesis.get_region_name(region), Address { region, replica: None });
             let CallResult::MemberVersions(members) =
-                self.send_call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
+                self.call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
             else {
                 let cause = format!("{name} is unreachable, or its leader runs an older release");
                 return Err(ServiceError::Unavailable(name_obstacle(cause)));

@@ -3,8 +3,10 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use zledger_types::service::{ReceiptMode, ServiceError, Status};
-use zledger_types::{AdminAction, AdminRequest, CredentialId, MemberChange, Request, TransferId};
+use zledger_types::{
+    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
+    Status, TransferId,
+};
 
 use crate::region::Region;
 
@@ -33,12 +35,12 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
         let requests = build_removal(removed);
         let mut command = pin!(service.submit(Default::default(), requests, ReceiptMode::Shared));
         let mut context = Context::from_waker(Waker::noop());
-        let mut has_response = command.as_mut().poll(&mut context).is_ready();
+        let mut is_answered = command.as_mut().poll(&mut context).is_ready();
         for _ in 0..delay_ms / 5 {
             region.run_for(5);
-            has_response = has_response || command.as_mut().poll(&mut context).is_ready();
+            is_answered = is_answered || command.as_mut().poll(&mut context).is_ready();
         }
-        if has_response || region.get_service(leader).get_membership().pending.is_some() {
+        if is_answered || region.get_service(leader).get_membership().pending.is_some() {
             assert!(delay_ms > 0);
             break;
         }
@@ -49,8 +51,7 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
             // The entry left the leader before the isolation, while all replicas were running.
             break;
         }
-        let others =
-            region.list_indexes().filter(|index| ![leader, removed, successor].contains(index));
+        let others = region.list_indexes().filter(|it| ![leader, removed, successor].contains(it));
         others.take(3).for_each(|index| region.kill(index));
         region.machines[leader].is_isolated = false;
         let error = region.run_to_completion(command).err();

@@ -3,7 +3,7 @@
 use zledger_replica::DiskOrigin;
 use zledger_types::QuarantineKind;
 
-use crate::corruption::{remove_files, rewrite_first_transfer};
+use crate::damage::{remove_files, rewrite_first_transfer};
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 #[test]

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    ActorKind, CallInput, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica,
-    ReplicaConfig, Service, Settings, format_directory,
+    Actor, DiskOrigin, Effect, NodeInput, Ports, Recovery, Replica, ReplicaConfig, Service,
+    Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
-use zledger_types::service::{ReceiptMode, ReplicaStatus, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, RegionId, Request,
-    Signer, SigningKey, SupplyChange, Transfer, TransferId,
+    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ReceiptMode,
+    RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey, Status,
+    SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -28,7 +28,7 @@ pub const LOG_OPTIONS: LogOptions =
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
     effects: Rc<RefCell<Vec<Effect>>>,
-    pub watermark: Rc<RefCell<Option<Vec<u8>>>>,
+    pub marker: Rc<RefCell<Option<Vec<u8>>>>,
 }
 
 thread_local! {
@@ -48,8 +48,8 @@ impl Ports for TestPorts {
         self.effects.borrow_mut().push(effect.into());
     }
 
-    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
-        self.watermark.replace(Some(watermark.to_vec()));
+    fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
+        self.marker.replace(Some(marker.to_vec()));
         Ok(())
     }
 
@@ -70,17 +70,11 @@ pub struct Machine {
     pub is_executor_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
-    /// The reads that could have blocked the consensus actor's thread.
-    pub node_read_count: u64,
-    /// The jobs that a server would have run on a reader thread.
-    pub read_job_count: u64,
 }
 
 pub struct Region {
     pub machines: Vec<Machine>,
     pub settings: Settings,
-    /// Whether a replica that asks to be opened again stays stopped instead.
-    pub stops_at_failure: bool,
     genesis: Arc<Genesis>,
     now_us: Rc<Cell<u64>>,
     start_count: u64,
@@ -131,8 +125,6 @@ impl Region {
             sync_interval_ms: 1,
             is_executor_stalled: false,
             is_isolated: false,
-            node_read_count: 0,
-            read_job_count: 0,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -143,15 +135,8 @@ impl Region {
         };
         settings.index.memtable_entries = 64;
         let machines = (0..replica_count).map(create_machine).collect();
-        let mut region = Self {
-            machines,
-            settings,
-            stops_at_failure: false,
-            genesis,
-            now_us,
-            start_count: 0,
-            positions: vec![],
-        };
+        let mut region =
+            Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
         for index in region.list_indexes() {
             region.format(index, DiskOrigin::Existing);
         }
@@ -181,7 +166,7 @@ impl Region {
             signer: machine.signer.clone(),
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
-            watermark: machine.ports.watermark.borrow().clone(),
+            marker: machine.ports.marker.borrow().clone(),
             incarnation: self.start_count << 32,
         };
         machine.replica = Some(Replica::open(config, machine.ports.clone())?);
@@ -201,7 +186,7 @@ impl Region {
         self.machines[index].ports.effects.take();
         if self.machines[index].replica.take().is_some() {
             for machine in self.machines.iter().filter(|machine| machine.replica.is_some()) {
-                machine.ports.send(ConsensusInput::Disconnected(index as u8));
+                machine.ports.send(NodeInput::Disconnected(index as u8));
             }
         }
     }
@@ -210,11 +195,11 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-    /// Drops the unsynced writes and the watermark.
+    /// Drops the unsynced writes and the marker.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
-        self.machines[index].ports.watermark.take();
+        self.machines[index].ports.marker.take();
     }
 
     pub fn get_service(&self, index: usize) -> Service<TestPorts> {
@@ -280,7 +265,7 @@ impl Region {
         let reply = self.run_to_completion(write)?;
         let unpack = |result| match result {
             RequestResult::Recorded { status, position, .. } => (status, position),
-            other => panic!("a request is not recorded: {other:?}"),
+            RequestResult::Conflict => panic!("a request conflicts with the recorded one"),
         };
         Ok(reply.results.into_iter().map(unpack).collect())
     }
@@ -310,7 +295,7 @@ impl Region {
     /// Waits until every replica has scrubbed all of its data without a finding.
     #[track_caller]
     pub fn wait_until_repaired(&mut self) {
-        // The first pass may have begun before the corruption.
+        // The first pass may have begun before the damage.
         for _ in 0..2 {
             let get_progress = |region: &Self, index| {
                 let service = region.get_service(index);
@@ -331,10 +316,19 @@ impl Region {
     #[track_caller]
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
+        let count = self.positions.len();
+        let requests =
+            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
+        let expected =
+            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-            self.check_responses(index);
+            assert_eq!(self.submit(index, requests.clone()).unwrap(), expected, "replica {index}");
             let service = self.get_service(index);
+            let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
+            let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
+            let balances = Vec::from_iter(accounts.map(|account| account.available));
+            assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
             let read = service.read_page(AuditTree::Blocks, height..=height);
             chains.push(self.run_to_completion(read).unwrap());
         }
@@ -342,22 +336,6 @@ impl Region {
             chains.iter().all(|chain| *chain == chains[0]),
             "the headers at height {height} differ"
         );
-    }
-
-    /// Checks that one replica has each transfer at its acknowledged position, and the balances.
-    #[track_caller]
-    pub fn check_responses(&mut self, index: usize) {
-        let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
-        assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
-        let service = self.get_service(index);
-        let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
-        let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
-        let balances = Vec::from_iter(accounts.map(|account| account.available));
-        assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
     }
 
     fn run_step(&mut self) {
@@ -368,7 +346,7 @@ impl Region {
                 self.machines[index].replica.as_ref().unwrap().health.record_failure(&error);
             self.kill(index);
             self.machines[index].recovery = Some(recovery);
-            if recovery == Recovery::Reopen && !self.stops_at_failure {
+            if recovery == Recovery::Reopen {
                 self.start(index);
             }
         }
@@ -381,47 +359,39 @@ impl Region {
             is_reachable.then(|| machine.ports.clone())
         }));
         let Machine {
-            replica: Some(replica),
-            ports,
-            sync_interval_ms,
-            is_executor_stalled,
-            disk,
-            node_read_count,
-            read_job_count,
-            ..
+            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
         } = &mut self.machines[index]
         else {
             return Ok(());
         };
         for effect in ports.effects.take() {
-            let is_for_consensus_actor = matches!(effect, Effect::ConsensusActor(_));
-            let initial_count = disk.get_blocking_read_count();
-            *read_job_count += u64::from(matches!(effect, Effect::Call(CallInput::Run(_))));
             match effect {
+                Effect::Node(input) => replica.node.handle(input, ports)?,
+                Effect::Log(input) => replica.log.handle(input, ports)?,
                 Effect::Executor(input) if *is_executor_stalled => ports.send(input),
+                Effect::Executor(input) => replica.executor.handle(input, ports)?,
+                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
+                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
+                Effect::Call(input) => replica.calls.handle(input, ports)?,
+                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {
                     if let Some(peer) = &reachable[usize::from(to)] {
                         peer.send(message.into_input(index as u8));
                     }
                 }
                 Effect::Wan(_) => {}
-                input => replica.handle_input(input, ports)?,
-            }
-            if is_for_consensus_actor {
-                *node_read_count += disk.get_blocking_read_count() - initial_count;
             }
         }
-        let is_sync_due = ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms);
-        for actor in
-            ActorKind::ALL.into_iter().filter(|&actor| actor != ActorKind::Log || is_sync_due)
-        {
-            let initial_count = disk.get_blocking_read_count();
-            replica.poll_actor(actor, ports)?;
-            if actor == ActorKind::ConsensusActor {
-                *node_read_count += disk.get_blocking_read_count() - initial_count;
-            }
+        replica.node.poll(ports)?;
+        if ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms) {
+            replica.log.poll(ports)?;
         }
-        Ok(())
+        replica.preallocation.poll(ports)?;
+        replica.executor.poll(ports)?;
+        replica.gateway.poll(ports)?;
+        replica.mirror.poll(ports)?;
+        replica.calls.poll(ports)?;
+        replica.maintenance.poll(ports).map(drop)
     }
 }
 

@@ -1,9 +1,9 @@
-//! Restarts from a base and a delta snapshot, and corruption to either.
+//! Restarts from a base and a delta snapshot, and damage to either.
 
 use zledger_storage::Disk;
 use zledger_types::Request;
 
-use crate::corruption::{Corruption, corrupt_file};
+use crate::damage::{Damage, damage_file};
 use crate::region::{Region, get_account};
 
 /// Returns the names of replica 0's snapshots, the base first.
@@ -41,12 +41,12 @@ fn restart_resumes_from_the_delta_and_keeps_the_base() {
 }
 
 #[test]
-fn corrupted_base_is_replaced() {
-    for corruption in [Corruption::FlippedBits, Corruption::Truncation, Corruption::Removal] {
+fn damaged_base_is_replaced() {
+    for damage in [Damage::FlippedBits, Damage::Truncation, Damage::Removal] {
         for is_running in [false, true] {
             let mut region = create_region_with_delta();
             let base = list_snapshots(&region).remove(0);
-            corrupt_file(&region.machines[0].disk, &base, corruption, 70);
+            damage_file(&region.machines[0].disk, &base, damage, 70);
             if !is_running {
                 region.cut_power(0, 0);
                 region.start(0);
@@ -57,20 +57,16 @@ fn corrupted_base_is_replaced() {
             region.cut_power(0, 0);
             region.start(0);
             region.check_history();
-            assert_eq!(
-                region.get_status(0).storage.damage_count,
-                1,
-                "{corruption:?}, {is_running}"
-            );
+            assert_eq!(region.get_status(0).storage.damage_count, 1, "{damage:?}, {is_running}");
         }
     }
 }
 
 #[test]
-fn corrupted_or_missing_delta_loses_nothing() {
-    for corruption in [Corruption::FlippedBits, Corruption::Truncation, Corruption::Removal] {
+fn damaged_or_missing_delta_loses_nothing() {
+    for damage in [Damage::FlippedBits, Damage::Truncation, Damage::Removal] {
         let mut region = create_region_with_delta();
-        corrupt_file(&region.machines[0].disk, &list_snapshots(&region)[1], corruption, 70);
+        damage_file(&region.machines[0].disk, &list_snapshots(&region)[1], damage, 70);
         region.cut_power(0, 0);
         region.start(0);
         region.check_history();

@@ -1,9 +1,7 @@
 //! Tests of the state machine through its public interface.
 
 mod administration;
-mod auditor_rules;
 mod bank_report;
-mod cancellation;
 mod channel;
 mod model;
 mod region;

@@ -1,14 +1,14 @@
-//! Rewrites a corrupted log from its intact entries and from entries that the caller supplies.
+//! Rewrites a damaged log from its intact entries and from entries that the caller supplies.
 //!
-//! The segments from the first corrupted one on are renamed to `corrupted-log-*`, and new segments
-//! take their sequence numbers. The corrupted ones are removed only when the new ones are complete,
+//! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
+//! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
 //! so an entry that may be the last copy is always readable. An empty file names the phase:
 //!
 //! | File | A restart |
 //! |---|---|
-//! | `repair-renaming` | Renames the corrupted segments back |
+//! | `repair-renaming` | Renames the damaged segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
-//! | Neither | Removes any corrupted segment |
+//! | Neither | Removes any damaged segment |
 
 use std::io;
 use std::ops::Range;
@@ -21,7 +21,7 @@ use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
 
-const CORRUPTED_PREFIX: &str = "damaged-";
+const DAMAGED_PREFIX: &str = "damaged-";
 const RENAMING_NAME: &str = "repair-renaming";
 const COPYING_PREFIX: &str = "repair-copying-";
 const COPY_STEP_BYTES: u64 = 4 << 20;
@@ -52,25 +52,24 @@ pub enum RepairStep {
 }
 
 impl LogRepair {
-    /// Starts to rewrite the log from its first corrupted or unsealed segment.
+    /// Starts to rewrite the log from its first damaged or unsealed segment.
     pub fn begin(mut salvage: Salvage, options: LogOptions) -> io::Result<Self> {
-        let (disk, intact_count) = (salvage.disk.clone(), salvage.intact_count);
-        let sequence = salvage.start.sequence + intact_count as u64;
+        let (disk, sequence) = (salvage.disk.clone(), salvage.intact_count);
         disk.create(RENAMING_NAME)?;
         disk.sync_directory()?;
-        for (_, name) in &mut salvage.segments[intact_count..] {
-            let new_name = format!("{CORRUPTED_PREFIX}{name}");
+        for (_, name) in &mut salvage.segments[sequence..] {
+            let new_name = format!("{DAMAGED_PREFIX}{name}");
             disk.rename(name, &new_name)?;
             *name = new_name;
         }
         let phase_name = format!("{COPYING_PREFIX}{sequence}");
         change_phase(&*disk, RENAMING_NAME, Some(&phase_name))?;
-        Segment::create(&*disk, sequence, SECTOR_SIZE as u64)?;
+        Segment::create(&*disk, sequence as u64, SECTOR_SIZE as u64)?;
         let (writer, _) = Log::open_segments(disk, options)?;
         Ok(Self { next_index: salvage.first_copied_index, salvage, writer, phase_name })
     }
 
-    /// Returns the intact entries of the corrupted log.
+    /// Returns the intact entries of the damaged log.
     pub fn get_salvage(&self) -> &Salvage {
         &self.salvage
     }
@@ -100,12 +99,12 @@ impl LogRepair {
         self.append_entries(entries)
     }
 
-    /// Replaces the corrupted log with the entries so far. Before [`RepairStep::Complete`], this
+    /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
     /// discards the intact entries after the missing one.
     pub fn finish(&mut self) -> io::Result<()> {
         self.append_entries(&[])?;
         change_phase(&*self.salvage.disk, &self.phase_name, None)?;
-        remove_corrupted_segments(&*self.salvage.disk)
+        remove_damaged_segments(&*self.salvage.disk)
     }
 
     fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
@@ -121,12 +120,12 @@ impl LogRepair {
 pub(super) fn check_no_repair(disk: &dyn Disk) -> io::Result<()> {
     match find_phase_name(disk)? {
         Some(name) => Err(create_corruption_error(&name, 0, "the log's repair is unfinished")),
-        None => remove_corrupted_segments(disk),
+        None => remove_damaged_segments(disk),
     }
 }
 
 pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
-    let Some(phase_name) = find_phase_name(disk)? else { return remove_corrupted_segments(disk) };
+    let Some(phase_name) = find_phase_name(disk)? else { return remove_damaged_segments(disk) };
     if let Some(sequence) = parse_copying_name(&phase_name) {
         for name in SegmentName::list_all(disk)?.iter().filter(|name| name.sequence >= sequence) {
             disk.remove(&name.to_string())?;
@@ -134,7 +133,7 @@ pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
         change_phase(disk, &phase_name, Some(RENAMING_NAME))?;
     }
     for name in disk.list()? {
-        if let Some(original_name) = name.strip_prefix(CORRUPTED_PREFIX) {
+        if let Some(original_name) = name.strip_prefix(DAMAGED_PREFIX) {
             disk.rename(&name, original_name)?;
         }
     }
@@ -159,8 +158,8 @@ fn change_phase(disk: &dyn Disk, old_name: &str, new_name: Option<&str>) -> io::
     disk.sync_directory()
 }
 
-fn remove_corrupted_segments(disk: &dyn Disk) -> io::Result<()> {
+fn remove_damaged_segments(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list()?;
-    let mut corrupted = names.iter().filter(|name| name.starts_with(CORRUPTED_PREFIX));
-    corrupted.try_for_each(|name| disk.remove(name))
+    let mut damaged = names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
+    damaged.try_for_each(|name| disk.remove(name))
 }

@@ -9,7 +9,7 @@ use zledger_consensus::{Entry, HardState};
 use super::LogReader;
 use super::layout::Span;
 use super::reader::Tail;
-use super::record::{encode_commit, encode_entry, encode_footer};
+use super::record::{encode_commit, encode_entry, encode_seal};
 use super::sector::{align_to_sector, get_file_length};
 use super::segment::Segment;
 use crate::Disk;
@@ -154,13 +154,13 @@ impl Batch {
         state.tail = tail;
     }
 
-    /// Writes the batch together with the footer. The write reaches or passes the end of the file,
-    /// so the footer ends in the file's last sector.
+    /// Writes the batch together with the seal. The write reaches or passes the end of the file,
+    /// so the seal ends in the file's last sector.
     fn seal_segment(&mut self) -> io::Result<()> {
         let next_segment = Arc::new(self.reader.get_preallocator().take_segment()?);
         let mut layout = self.reader.get_state().read().layout.clone();
         self.spans.drain(..).for_each(|span| layout.add_entry(span));
-        encode_footer(&self.hard_state, &layout, &mut self.buffer);
+        encode_seal(&self.hard_state, &layout, &mut self.buffer);
         self.write_buffer()?;
         self.segment.rename_as_sealed(&*self.disk, layout.get_first_index())?;
         self.segment_size = next_segment.file.get_length()?;

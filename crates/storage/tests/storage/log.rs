@@ -167,9 +167,9 @@ fn zeroed_sector_before_the_last_batch_is_reported() {
         for sector in 0..=last_sector {
             let disk = original.deep_copy();
             disk.open(name).unwrap().write_at(sector as u64 * 512, &[0; 512]).unwrap();
-            let corrupted_bytes = read_file(&disk, name);
+            let damaged_bytes = read_file(&disk, name);
             assert_corruption(reopen_and_read(&disk), name);
-            assert_eq!(read_file(&disk, name), corrupted_bytes);
+            assert_eq!(read_file(&disk, name), damaged_bytes);
         }
     }
 }

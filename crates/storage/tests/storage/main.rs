@@ -3,7 +3,6 @@
 mod derived;
 mod disk;
 mod index;
-mod index_summary;
 mod log;
 mod repair;
 mod snapshot;

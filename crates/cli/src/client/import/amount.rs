@@ -33,15 +33,14 @@ impl DecimalSeparator {
     fn split_number(self, text: &str) -> Option<(&str, &str)> {
         let (decimal, grouping) = if self == Self::Point { ('.', ',') } else { (',', '.') };
         let (whole, fraction) = match text.split_once(decimal) {
-            Some((whole, fraction)) => (whole, Some(fraction).filter(|digits| is_digits(digits))?),
+            Some((whole, fraction)) => (whole, Some(fraction).filter(|it| is_digits(it))?),
             None => (text, ""),
         };
-        let Some(separator) = whole.chars().find(|character| !character.is_ascii_digit()) else {
+        let Some(separator) = whole.chars().find(|it| !it.is_ascii_digit()) else {
             return is_digits(whole).then_some((whole, fraction));
         };
         let mut groups = whole.split(separator);
-        let is_first_group =
-            |group: &str| is_digits(group) && group.len() <= 3 && !group.starts_with('0');
+        let is_first_group = |it: &str| is_digits(it) && it.len() <= 3 && !it.starts_with('0');
         let is_valid = (separator == grouping || GROUP_SEPARATORS.contains(&separator))
             && groups.next().is_some_and(is_first_group)
             && groups.all(|group| is_digits(group) && group.len() == 3);
@@ -79,8 +78,8 @@ pub fn parse_amount(
     separator: Option<DecimalSeparator>,
 ) -> Result<Amount> {
     check_not_scientific(text)?;
-    let [point, comma] = [DecimalSeparator::Point, DecimalSeparator::Comma]
-        .map(|separator| separator.split_number(text));
+    let [point, comma] =
+        [DecimalSeparator::Point, DecimalSeparator::Comma].map(|it| it.split_number(text));
     let is_ambiguous = point.is_some() && comma.is_some() && point != comma;
     let parts = match separator {
         Some(DecimalSeparator::Point) => point,
@@ -113,7 +112,7 @@ pub fn parse_amount(
 pub fn is_amount(text: &str, currency: Currency) -> bool {
     let text = text.to_ascii_uppercase();
     let text = text.trim_end_matches(currency.code());
-    let text = text.trim_end_matches(|text: char| !text.is_alphanumeric());
+    let text = text.trim_end_matches(|it: char| !it.is_alphanumeric());
     let has_last_group = text.rsplit_once(',').and_then(|(_, last)| last.split_once('.'));
     if has_last_group.is_some_and(|(group, fraction)| {
         group.len() == 3 && is_digits(group) && is_digits(fraction)

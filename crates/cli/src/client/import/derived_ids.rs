@@ -23,7 +23,7 @@ use zledger_client::api::{AccountId, TransferRequest, Uuid};
 use super::{
     Rows,
     earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
-    sender::{Partition, Sender},
+    sender::{Lane, Sender},
 };
 
 /// Changing what is hashed would make a repeated import pay again.
@@ -102,25 +102,21 @@ pub async fn check_rows_are_unchanged(
     if recorded_indexes.len() == rows.items.len() {
         return Ok(());
     }
-    let recorded_ids: HashSet<_> =
-        recorded_indexes.iter().map(|&recorded_index| rows.items[recorded_index].id).collect();
+    let recorded_ids: HashSet<_> = recorded_indexes.iter().map(|&it| rows.items[it].id).collect();
     // Most searches find no debit with a derived id, and so need no map.
     let new_lines = LazyCell::new(|| {
         let pairs = rows.items.iter().zip(&rows.lines).rev();
-        let pairs = pairs.filter(|(request, _)| !recorded_ids.contains(&request.id)).map(
-            |(request, &line)| {
-                let parties = [&request.debit_account, &request.credit_account];
-                (compute_fingerprint(parties, &request.amount, request.reference.as_deref()), line)
-            },
-        );
+        let pairs = pairs.filter(|(it, _)| !recorded_ids.contains(&it.id)).map(|(it, &line)| {
+            let parties = [&it.debit_account, &it.credit_account];
+            (compute_fingerprint(parties, &it.amount, it.reference.as_deref()), line)
+        });
         pairs.collect::<HashMap<_, _>>()
     });
-    let find_changed = async |_: &Partition, debits: &[Debit]| {
-        Ok(debits.iter().filter(|debit| !recorded_ids.contains(&debit.id)).find_map(|debit| {
-            let parties = [&debit.payer, &debit.payee];
-            let fingerprint =
-                compute_fingerprint(parties, &debit.amount, debit.reference.as_deref());
-            Some((*new_lines.get(&fingerprint)?, debit.id, debit.time))
+    let find_changed = async |_: &Lane, debits: &[Debit]| {
+        Ok(debits.iter().filter(|it| !recorded_ids.contains(&it.id)).find_map(|it| {
+            let parties = [&it.payer, &it.payee];
+            let fingerprint = compute_fingerprint(parties, &it.amount, it.reference.as_deref());
+            Some((*new_lines.get(&fingerprint)?, it.id, it.time))
         }))
     };
     let found = search_debits(sender, &rows.items, search, SearchScope::Payers, find_changed).await;
@@ -135,8 +131,7 @@ pub async fn check_rows_are_unchanged(
 /// Ignores the reference's case, accents, white space, punctuation and leading zeros.
 fn compute_fingerprint(parties: [&AccountId; 2], amount: &str, reference: Option<&str>) -> Uuid {
     let letters = reference.unwrap_or("").nfkd().filter(|character| character.is_alphanumeric());
-    let text: String =
-        letters.flat_map(char::to_lowercase).skip_while(|&character| character == '0').collect();
+    let text: String = letters.flat_map(char::to_lowercase).skip_while(|&it| it == '0').collect();
     let digest = Sha256::digest([parties[0], parties[1], amount, &text].join(" "));
     Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
 }
@@ -147,8 +142,7 @@ pub struct UnfinishedMarker(PathBuf);
 
 impl UnfinishedMarker {
     pub fn locate(directory: &Path, transfers: &[TransferRequest]) -> Self {
-        let sum =
-            transfers.iter().fold(0_u128, |sum, request| sum.wrapping_add(request.id.as_u128()));
+        let sum = transfers.iter().fold(0_u128, |sum, it| sum.wrapping_add(it.id.as_u128()));
         Self(directory.join(format!("{sum:032x}.unfinished-import")))
     }
 

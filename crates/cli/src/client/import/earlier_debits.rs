@@ -17,10 +17,9 @@ use zledger_client::{
     },
 };
 
-use super::sender::{Partition, Sender};
+use super::sender::{Lane, Sender};
 
-/// With more payers in a partition, the bank's feed replaces one request for each payer's
-/// statement.
+/// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
 const CONCURRENT_STATEMENT_COUNT: usize = 8;
 /// The UUID version of derived ids.
@@ -63,7 +62,7 @@ pub async fn search_debits<T>(
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
-    find_match: impl AsyncFn(&Partition, &[Debit]) -> Result<Option<T>>,
+    find_match: impl AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>,
 ) -> Result<Option<T>> {
     let from = match arguments.search_days.map(i64::from) {
         Some(0) => return Ok(None),
@@ -72,15 +71,15 @@ pub async fn search_debits<T>(
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
-    let searches = sender.list_partitions().iter().map(async |partition| {
-        let search = PartitionSearch {
-            partition,
+    let searches = sender.list_lanes().iter().map(async |lane| {
+        let search = LaneSearch {
+            lane,
             find_match: &find_match,
             progress: &progress,
             max_entry_count: arguments.max_search_entries,
             entry_count: Cell::new(0),
         };
-        let payers = partition.row_indexes.iter().map(|&index| &transfers[index].debit_account);
+        let payers = lane.row_indexes.iter().map(|&index| &transfers[index].debit_account);
         let payers: BTreeSet<_> = payers.collect();
         // A feed cannot start at a time.
         if from.is_none() && (scope == SearchScope::Banks || payers.len() > MAX_STATEMENT_COUNT) {
@@ -93,32 +92,31 @@ pub async fn search_debits<T>(
     Ok(try_join_all(searches).await?.into_iter().flatten().next())
 }
 
-struct PartitionSearch<'a, F> {
-    partition: &'a Partition,
+struct LaneSearch<'a, F> {
+    lane: &'a Lane,
     find_match: &'a F,
     progress: &'a ProgressBar,
     max_entry_count: usize,
     entry_count: Cell<usize>,
 }
 
-impl<T, F: AsyncFn(&Partition, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_, F> {
+impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
     async fn search_feed(&self) -> Result<Option<T>> {
         let mut query = FeedQuery { limit: Some(MAX_PAGE_ITEMS), ..FeedQuery::default() };
         loop {
-            let page = self.partition.client.get_events(&self.partition.region, &query).await?;
+            let page = self.lane.client.get_events(&self.lane.region, &query).await?;
             let entry_count = page.events.len();
             let events = page.events.into_iter();
-            let events =
-                events.filter(|event| matches!(event.kind, EntryKind::Debit | EntryKind::Hold));
-            let debits = events.filter_map(|event| {
-                let (payer, payee, amount) = (event.account, event.counterparty?, event.amount?);
+            let events = events.filter(|it| matches!(it.kind, EntryKind::Debit | EntryKind::Hold));
+            let debits = events.filter_map(|it| {
+                let (payer, payee, amount) = (it.account, it.counterparty?, it.amount?);
                 Some(Debit {
-                    id: event.id,
-                    time: event.time,
+                    id: it.id,
+                    time: it.time,
                     payer,
                     payee,
                     amount,
-                    reference: event.reference,
+                    reference: it.reference,
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
@@ -137,22 +135,22 @@ impl<T, F: AsyncFn(&Partition, &[Debit]) -> Result<Option<T>>> PartitionSearch<'
         let (limit, direction) = (Some(MAX_PAGE_ITEMS), Some(Direction::Debit));
         let mut query = StatementQuery { from, to: None, direction, limit, cursor: None };
         loop {
-            let page = match self.partition.client.get_account_statement(payer, &query).await {
+            let page = match self.lane.client.get_account_statement(payer, &query).await {
                 Err(error) if query.cursor.is_none() && error.has_code(ProblemCode::NotFound) => {
                     return Ok(None);
                 }
                 result => result?,
             };
             let entry_count = page.entries.len() + page.open_holds.len();
-            let debits = page.entries.into_iter().filter_map(|entry| {
-                let (payer, payee, amount) = (payer.clone(), entry.counterparty?, entry.amount);
+            let debits = page.entries.into_iter().filter_map(|it| {
+                let (payer, payee, amount) = (payer.clone(), it.counterparty?, it.amount);
                 Some(Debit {
-                    id: entry.id,
-                    time: entry.time,
+                    id: it.id,
+                    time: it.time,
                     payer,
                     payee,
                     amount,
-                    reference: entry.reference,
+                    reference: it.reference,
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
@@ -177,12 +175,12 @@ impl<T, F: AsyncFn(&Partition, &[Debit]) -> Result<Option<T>>> PartitionSearch<'
              more than {} entries to search in {}.\n  \
              Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
              it repeats none; or pass a higher --max-search-entries.",
-            self.partition.bank,
+            self.lane.bank,
             self.max_entry_count,
-            self.partition.region
+            self.lane.region
         );
-        let debits = debits.filter(|debit| debit.id.get_version_num() == DERIVED_ID_VERSION);
+        let debits = debits.filter(|it| it.id.get_version_num() == DERIVED_ID_VERSION);
         let debits: Vec<_> = debits.collect();
-        if debits.is_empty() { Ok(None) } else { (self.find_match)(self.partition, &debits).await }
+        if debits.is_empty() { Ok(None) } else { (self.find_match)(self.lane, &debits).await }
     }
 }

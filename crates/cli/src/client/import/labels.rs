@@ -26,7 +26,7 @@ use super::{
     Rows,
     derived_ids::compute_id,
     earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
-    sender::{Partition, Sender, lookup_sent_transfers},
+    sender::{Lane, Sender, lookup_sent_transfers},
 };
 
 /// Changing what is hashed would hide the earlier markers.
@@ -80,14 +80,11 @@ impl<'a> LabeledImport<'a> {
         skipped_regions: &[String],
         search: &SearchArguments,
     ) -> Result<NewMarkers<'a>> {
-        let partitions = self.sender.list_partitions();
-        let reads = partitions
-            .iter()
-            .map(|partition| self.read_markers(&partition.client, &partition.region));
+        let lanes = self.sender.list_lanes();
+        let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
         let markers = try_join_all(reads).await?;
-        let is_this_file =
-            |markers: &Markers| markers.last_reference.as_ref() == Some(&self.reference);
-        let has_other_file = markers.iter().any(|marker| marker.count > 0 && !is_this_file(marker));
+        let is_this_file = |it: &Markers| it.last_reference.as_ref() == Some(&self.reference);
+        let has_other_file = markers.iter().any(|it| it.count > 0 && !is_this_file(it));
         if has_other_file || !markers.iter().any(is_this_file) {
             let recorded: HashSet<_> =
                 self.sender.find_recorded_rows().await?.into_iter().collect();
@@ -105,12 +102,8 @@ impl<'a> LabeledImport<'a> {
                 bail!(self.describe_new_rows(&new_indexes));
             }
         }
-        let pairs = partitions.iter().zip(&markers).filter(|(_, markers)| !is_this_file(markers));
-        Ok(NewMarkers(
-            pairs
-                .map(|(partition, old)| (&partition.client, self.build_marker(partition, old)))
-                .collect(),
-        ))
+        let pairs = lanes.iter().zip(&markers).filter(|(_, markers)| !is_this_file(markers));
+        Ok(NewMarkers(pairs.map(|(it, old)| (&it.client, self.build_marker(it, old))).collect()))
     }
 
     fn describe_new_rows(&self, indexes: &[usize]) -> String {
@@ -132,15 +125,15 @@ impl<'a> LabeledImport<'a> {
     /// their markers.
     fn compute_marker_id(&self, number: u64) -> Uuid {
         let characters = self.label.nfkc().flat_map(char::to_lowercase);
-        let label: String = characters.filter(|&character| is_visible(character)).collect();
+        let label: String = characters.filter(|&it| is_visible(it)).collect();
         let hasher = Sha256::new_with_prefix(MARKER_DOMAIN).chain_update(number.to_le_bytes());
         let digest = hasher.chain_update(label).finalize();
         Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
     }
 
-    fn build_marker(&self, partition: &Partition, earlier: &Markers) -> TransferRequest {
-        let [debit_account, credit_account] = MARKER_ACCOUNT_NUMBERS
-            .map(|number| AccountId::new(&partition.region, partition.bank, number));
+    fn build_marker(&self, lane: &Lane, earlier: &Markers) -> TransferRequest {
+        let [debit_account, credit_account] =
+            MARKER_ACCOUNT_NUMBERS.map(|number| AccountId::new(&lane.region, lane.bank, number));
         TransferRequest {
             id: self.compute_marker_id(earlier.count),
             debit_account,
@@ -171,17 +164,13 @@ impl<'a> LabeledImport<'a> {
         genesis: &Genesis,
         skipped_regions: &[String],
     ) -> Result<bool> {
-        let partitions = self.sender.list_partitions();
-        let mut visited: HashSet<_> =
-            partitions.iter().map(|partition| (partition.bank, &*partition.region)).collect();
-        let regions =
-            genesis.regions().iter().filter(|region| !skipped_regions.contains(&region.name));
-        let pairs = regions.flat_map(|region| {
-            partitions.iter().map(move |partition| (partition, region.name.as_str()))
-        });
-        let pairs = pairs.filter(|&(partition, region)| visited.insert((partition.bank, region)));
-        let searches = pairs.map(async |(partition, region)| {
-            let client = partition.client.with_timeout(OTHER_REGION_TIMEOUT);
+        let lanes = self.sender.list_lanes();
+        let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
+        let regions = genesis.regions().iter().filter(|it| !skipped_regions.contains(&it.name));
+        let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
+        let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
+        let searches = pairs.map(async |(lane, region)| {
+            let client = lane.client.with_timeout(OTHER_REGION_TIMEOUT);
             (region, self.read_markers(&client, region).await)
         });
         let mut errors = BTreeMap::new();
@@ -215,9 +204,9 @@ impl<'a> LabeledImport<'a> {
         if genesis.protocol_version() > ProtocolVersion::V1 {
             return Ok(false);
         }
-        let find_labeled = async |partition: &Partition, debits: &[Debit]| {
+        let find_labeled = async |lane: &Lane, debits: &[Debit]| {
             let ids: Vec<_> = debits.iter().map(|debit| debit.id).collect();
-            let debits = lookup_sent_transfers(&partition.client, &partition.region, &ids).await?;
+            let debits = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
             Ok(debits.into_iter().flatten().any(|debit| self.is_labeled(debit)).then_some(()))
         };
         let (sender, transfers) = (self.sender, &self.rows.items);

@@ -94,8 +94,7 @@ impl Reporter {
         let header = [&["line", "status", "reason"], T::RESULT_COLUMNS, &["height", "index"]];
         writer.write_record(header.concat()).map_err(convert_csv_error)?;
         for ResultRow { line, item, status, reason, position } in rows {
-            let position =
-                position.map(|position| [position.height.to_string(), position.index.to_string()]);
+            let position = position.map(|it| [it.height.to_string(), it.index.to_string()]);
             let cells = [line.to_string(), status, reason.unwrap_or_default()].into_iter();
             for cell in cells.chain(item.list_cells()).chain(position.unwrap_or_default()) {
                 writer.write_field(escape_formulas(&cell)).map_err(convert_csv_error)?;
@@ -110,10 +109,9 @@ impl<'a, T> ResultRow<'a, T> {
     fn new(line: u64, item: &'a T, result: &'a RowResult) -> Self {
         let (status, reason, position) = match result {
             RowResult::Recorded(status, reason, position) => {
-                (status.to_string(), reason.map(|reason| reason.to_string()), Some(position))
+                (status.to_string(), reason.map(|it| it.to_string()), Some(position))
             }
             RowResult::Valid => ("valid".into(), None, None),
-            RowResult::Expired => ("expired".into(), None, None),
             RowResult::Conflict => ("id_conflict".into(), None, None),
             RowResult::Unknown(cause) => ("unknown".into(), Some(cause.to_string()), None),
             RowResult::NotSent(cause) => ("not_sent".into(), Some(cause.to_string()), None),

@@ -25,8 +25,6 @@ use super::{FileArguments, Item, Options, Rows, receipts::ReceiptFile};
 pub enum RowResult {
     /// `--dry-run` accepted it.
     Valid,
-    /// `--dry-run` found that it is not recorded, and that its deadline has passed.
-    Expired,
     /// The ledger recorded this outcome.
     Recorded(OutcomeStatus, Option<Reason>, Position),
     /// Its id was used for other content.
@@ -45,7 +43,7 @@ impl RowResult {
 }
 
 /// The rows of one bank and region, which keep their order.
-pub struct Partition {
+pub struct Lane {
     pub client: Client,
     pub region: String,
     pub bank: u16,
@@ -54,17 +52,17 @@ pub struct Partition {
 
 pub struct Sender<'a, T> {
     items: &'a [T],
-    partitions: Vec<Partition>,
+    lanes: Vec<Lane>,
 }
 
 impl<'a, T: Item + Clone> Sender<'a, T> {
     /// Loads the credential of every bank that has a row.
     pub fn new(options: &Options, rows: &'a Rows<T>) -> Result<Self> {
-        let mut partitions = BTreeMap::new();
+        let mut lanes = BTreeMap::new();
         for (index, item) in rows.items.iter().enumerate() {
             let account = item.get_account();
             let (prefix, _) = account.rsplit_once(':').expect("the account id was validated");
-            let partition = match partitions.entry(prefix) {
+            let lane = match lanes.entry(prefix) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let session = options.open_owner_session(account);
@@ -72,16 +70,16 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let client = session.with_context(context)?.client;
                     let (region, bank) = prefix.split_once(':').expect("it was validated");
                     let (region, bank) = (region.to_owned(), bank.parse()?);
-                    entry.insert(Partition { client, region, bank, row_indexes: Vec::new() })
+                    entry.insert(Lane { client, region, bank, row_indexes: Vec::new() })
                 }
             };
-            partition.row_indexes.push(index);
+            lane.row_indexes.push(index);
         }
-        Ok(Self { items: &rows.items, partitions: partitions.into_values().collect() })
+        Ok(Self { items: &rows.items, lanes: lanes.into_values().collect() })
     }
 
-    pub fn list_partitions(&self) -> &[Partition] {
-        &self.partitions
+    pub fn list_lanes(&self) -> &[Lane] {
+        &self.lanes
     }
 
     /// Returns the results in the order of the rows.
@@ -92,13 +90,9 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         }
         let receipts = arguments.receipts.as_deref().map(open_receipt_file).transpose()?;
         let progress = self.create_progress_bar("Sending");
-        let sends = self
-            .partitions
-            .iter()
-            .map(|partition| self.send_partition(partition, receipts.as_ref(), &progress));
-        for (partition, partition_results) in self.partitions.iter().zip(try_join_all(sends).await?)
-        {
-            for (&index, result) in partition.row_indexes.iter().zip(partition_results) {
+        let sends = self.lanes.iter().map(|it| self.send_lane(it, receipts.as_ref(), &progress));
+        for (lane, lane_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
+            for (&index, result) in lane.row_indexes.iter().zip(lane_results) {
                 results[index] = result;
             }
         }
@@ -106,16 +100,16 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     }
 
     /// Stops at the first batch that fails, because later rows can depend on its money.
-    async fn send_partition(
+    async fn send_lane(
         &self,
-        partition: &Partition,
+        lane: &Lane,
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
-        let mut results = Vec::with_capacity(partition.row_indexes.len());
-        for indexes in partition.row_indexes.chunks(MAX_BATCH_ITEMS) {
+        let mut results = Vec::with_capacity(lane.row_indexes.len());
+        for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
             let items: Vec<_> = indexes.iter().map(|&index| self.items[index].clone()).collect();
-            let reply = match send_within_limits(&partition.client, &items, progress).await {
+            let reply = match send_within_limits(&lane.client, &items, progress).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -123,7 +117,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                         results
                             .resize(results.len() + items.len(), RowResult::Unknown(cause.clone()));
                     }
-                    results.resize(partition.row_indexes.len(), RowResult::NotSent(cause));
+                    results.resize(lane.row_indexes.len(), RowResult::NotSent(cause));
                     break;
                 }
             };
@@ -132,9 +126,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     .context("cannot write to the --receipts file; run the import again")?;
             }
             results.extend(reply.results.into_iter().map(|result| match result {
-                BatchResult::Recorded(recorded) => {
-                    RowResult::Recorded(recorded.status, recorded.reason, recorded.position)
-                }
+                BatchResult::Recorded(it) => RowResult::Recorded(it.status, it.reason, it.position),
                 BatchResult::Failed { .. } => RowResult::Conflict,
             }));
             progress.inc(items.len() as u64);
@@ -153,14 +145,14 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
 impl Sender<'_, TransferRequest> {
     /// Fails if a payee's bank is not a member, which would fail the payer's whole batch.
     pub async fn check_payee_banks(&self, genesis: &Genesis, lines: &[u64]) -> Result<()> {
-        for partition in &self.partitions {
+        for lane in &self.lanes {
             let get_payee = |index: usize| &self.items[index].credit_account;
             let is_new = |&index: &usize| genesis.parse_account_id(get_payee(index)).is_err();
-            let mut indexes = partition.row_indexes.iter().copied().filter(is_new).peekable();
+            let mut indexes = lane.row_indexes.iter().copied().filter(is_new).peekable();
             if indexes.peek().is_none() {
                 continue;
             }
-            let banks = partition.client.get_directory(&partition.region).await?.banks;
+            let banks = lane.client.get_directory(&lane.region).await?.banks;
             let is_member = |bank: BankId| banks.iter().any(|member| member.bank == bank.0);
             for (index, payee) in indexes.map(|index| (index, get_payee(index))) {
                 (genesis.parse_account_id_with(payee, is_member)).with_context(|| {
@@ -174,12 +166,11 @@ impl Sender<'_, TransferRequest> {
     /// Returns the indexes of the rows whose ids the ledger has recorded.
     pub async fn find_recorded_rows(&self) -> Result<Vec<usize>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
-        let searches = self.partitions.iter().map(async |partition| {
+        let searches = self.lanes.iter().map(async |lane| {
             let mut recorded_indexes = Vec::new();
-            for indexes in partition.row_indexes.chunks(MAX_BATCH_ITEMS) {
+            for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
                 let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
-                let transfers =
-                    lookup_sent_transfers(&partition.client, &partition.region, &ids).await?;
+                let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
                 let pairs = indexes.iter().zip(transfers);
                 recorded_indexes.extend(pairs.filter_map(|(&index, found)| found.map(|_| index)));
                 progress.inc(ids.len() as u64);

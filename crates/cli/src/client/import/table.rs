@@ -92,10 +92,8 @@ impl<'a, const N: usize> Table<'a, N> {
                 let (left, Some(right)) = (&record[left_index], record.get(left_index + 1)) else {
                     continue;
                 };
-                let is_between_digits = left
-                    .trim_end()
-                    .ends_with(|character: char| character.is_ascii_digit())
-                    && right.trim_start().starts_with(|character: char| character.is_ascii_digit());
+                let is_between_digits = left.trim_end().ends_with(|it: char| it.is_ascii_digit())
+                    && right.trim_start().starts_with(|it: char| it.is_ascii_digit());
                 if is_between_digits && text.contains(&format!("{left}{delimiter}{right}")) {
                     let pair = format!("{}{delimiter}{}", left.trim(), right.trim());
                     visit(self.select_cells(record), &pair)?;
@@ -106,7 +104,7 @@ impl<'a, const N: usize> Table<'a, N> {
     }
 
     fn select_cells<'r>(&self, record: &'r StringRecord) -> [&'r str; N] {
-        self.indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or(""))
+        self.indexes.map(|index| index.and_then(|it| record.get(it)).unwrap_or(""))
     }
 
     /// Calls `visit` with the line number, the cells and the text of each row that is not empty.
@@ -155,8 +153,7 @@ impl<'a, const N: usize> Table<'a, N> {
     fn check_header(&self, columns: &[Column; N], ignored_names: &[String]) -> Result<()> {
         for (index, name) in self.header.iter().enumerate() {
             let normalized = normalize_name(name);
-            let is_ignored =
-                ignored_names.iter().any(|ignored_name| normalize_name(ignored_name) == normalized);
+            let is_ignored = ignored_names.iter().any(|it| normalize_name(it) == normalized);
             match columns.iter().find(|column| column.names.contains(&&*normalized)) {
                 Some(_) if is_ignored => bail!("the column {name:?} cannot be ignored; remove it"),
                 Some(_) if self.indexes.contains(&Some(index)) => {}

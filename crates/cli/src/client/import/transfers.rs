@@ -1,9 +1,6 @@
 //! `zledger transfer import`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::PathBuf,
-};
+use std::{collections::HashMap, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -114,33 +111,12 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
     }
     let marker = marker.filter(|_| !file.dry_run);
     marker.as_ref().map(UnfinishedMarker::create).transpose()?;
-    let mut results = sender.send_rows(file).await?;
-    if file.dry_run {
-        mark_expired_rows(&sender, &rows.items, &mut results).await?;
-    }
+    let results = sender.send_rows(file).await?;
     reporter.write_results(&rows, &results)?;
     if results.iter().all(RowResult::is_definite) {
         marker.map(UnfinishedMarker::remove).transpose()?;
     }
     check_results(&rows.lines, &results)
-}
-
-/// A recorded row keeps its outcome after its deadline, so only the others have expired.
-async fn mark_expired_rows(
-    sender: &Sender<'_, TransferRequest>,
-    items: &[TransferRequest],
-    results: &mut [RowResult],
-) -> Result<()> {
-    let now = Timestamp::now();
-    let is_overdue = |&index: &usize| items[index].deadline.is_some_and(|deadline| deadline < now);
-    let overdue_indexes = HashSet::<usize>::from_iter((0..items.len()).filter(is_overdue));
-    if !overdue_indexes.is_empty() {
-        let recorded_indexes = HashSet::from_iter(sender.find_recorded_rows().await?);
-        for &index in overdue_indexes.difference(&recorded_indexes) {
-            results[index] = RowResult::Expired;
-        }
-    }
-    Ok(())
 }
 
 fn parse_rows(

@@ -11,9 +11,9 @@ use zledger_geo::GatewayStore;
 use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Hash, HoldBatch, PrefixProof, RegionId, Stream, Tree, TreeHead};
+use zledger_types::{Checkpoint, Hash, HoldParcel, PrefixProof, RegionId, Stream, Tree, TreeHead};
 
-pub type ChannelBatchEdit = fn(&mut [HoldBatch]);
+pub type ParcelEdit = fn(&mut [HoldParcel]);
 
 #[derive(Clone, Default)]
 pub struct History(Rc<RefCell<Files>>);
@@ -22,38 +22,30 @@ pub struct History(Rc<RefCell<Files>>);
 struct Files {
     headers: MemoryTree,
     streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
-    /// For each peer, the hold batches below this index are discarded.
+    /// For each peer, the hold parcels below this index are discarded.
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
     checkpoint_tree: MemoryTree,
 }
 
 impl History {
-    /// Discards resolved channel batches at once, which is the earliest that a replica may.
+    /// Discards resolved parcels at once, which is the earliest that a replica may.
     pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
-        files
-            .checkpoints
-            .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
-        execution
-            .checkpoints
-            .iter()
-            .for_each(|checkpoint| files.checkpoint_tree.push(checkpoint.compute_hash()));
-        files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
+        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
+        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
+        files.first_hold_indexes = ledger.get_first_unresolved_parcels();
     }
 
-    /// Edits the hold batches for `peer`, and rebuilds their tree.
-    pub fn rewrite_holds(&self, peer: RegionId, edit_channel_batches: ChannelBatchEdit) {
+    /// Edits the hold parcels for `peer`, and rebuilds their tree.
+    pub fn rewrite_holds(&self, peer: RegionId, edit_parcels: ParcelEdit) {
         let streams = &mut self.0.borrow_mut().streams;
-        let (channel_batches, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
-        let mut decoded: Vec<_> = channel_batches
-            .iter()
-            .map(|channel_batch| HoldBatch::decode(channel_batch).unwrap())
-            .collect();
-        edit_channel_batches(&mut decoded);
-        *channel_batches =
-            decoded.iter().map(|channel_batch| channel_batch.encode().into()).collect();
+        let (parcels, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
+        let mut decoded: Vec<_> =
+            parcels.iter().map(|it| HoldParcel::decode(it).unwrap()).collect();
+        edit_parcels(&mut decoded);
+        *parcels = decoded.iter().map(|parcel| parcel.encode().into()).collect();
         *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
     }
 
@@ -64,29 +56,27 @@ impl History {
 }
 
 impl Outbox for History {
-    fn append_channel_batch(
+    fn append_parcel(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        channel_batch: &[u8],
+        parcel: &[u8],
+        leaf: Hash,
     ) -> io::Result<()> {
         let streams = &mut self.0.borrow_mut().streams;
-        streams.entry((peer, stream)).or_default().0.push(Bytes::copy_from_slice(channel_batch));
+        let (parcels, tree) = streams.entry((peer, stream)).or_default();
+        parcels.push(Bytes::copy_from_slice(parcel));
+        tree.push(leaf);
         Ok(())
     }
 
-    fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
-        self.0.borrow_mut().streams.entry((peer, stream)).or_default().1.push(leaf);
-        Ok(())
-    }
-
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        GatewayStore::read_channel_batch(self, peer, stream, index)
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        GatewayStore::read_parcel(self, peer, stream, index)
     }
 }
 
 impl GatewayStore for History {
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
         let files = self.0.borrow();
         if stream == Stream::Holds && index < files.first_hold_indexes[peer.index()] {
             return Err(io::ErrorKind::NotFound.into());
@@ -94,7 +84,7 @@ impl GatewayStore for History {
         Ok(files.streams[&(peer, stream)].0[index as usize].clone())
     }
 
-    fn prove_channel_batches(
+    fn prove_parcels(
         &self,
         peer: RegionId,
         stream: Stream,

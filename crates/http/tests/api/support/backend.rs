@@ -9,16 +9,9 @@ use std::{
 
 use tokio::sync::watch;
 use zledger_http::Backend;
-use zledger_types::service::{
-    Acknowledgement, BankReport, FlowReport, HoldPeriod, LinkStatus, PublishedCheckpoint,
-    PublishedProof, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, RequestResult,
-    ServiceError, Status, TransferRecord,
+use zledger_types::{
+    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
 };
-use zledger_types::service::{
-    AuditRecord, FeedPage, ListPage, ListQuery, StatementCursor, StatementPage, StatementQuery,
-};
-use zledger_types::*;
-use zledger_types::{CredentialId, encoding::Format};
 
 /// The state that a region's replicas share. Tests read and set it directly.
 #[derive(Default)]
@@ -46,7 +39,6 @@ pub struct RegionState {
     pub forges_signatures: bool,
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
-    pub looked_up_id_count: usize,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -101,7 +93,7 @@ impl MemoryBackend {
             height,
             previous: Hash::default(),
             time_ms: 0,
-            is_signing_point: false,
+            is_sealed: false,
             events: TreeHead { size: 1, root: event.compute_hash() },
         };
         let digest = if state.forges_signatures { Hash::default() } else { header.compute_hash() };
@@ -126,7 +118,7 @@ impl RegionState {
         let index = self.log_indexes.get(&RequestKey { bank, id }).copied();
         let index = if self.answers_with_first_event { 0 } else { index? };
         let (Request::Transfer(transfer), status) = self.log[index].clone() else { return None };
-        Some(TransferRecord { time_ms: 0, transfer, status, position: get_position(index) })
+        Some(TransferRecord { transfer, status, position: get_position(index) })
     }
 }
 
@@ -137,10 +129,8 @@ impl Backend for MemoryBackend {
             region: RegionId(1 - self.signer.region.0),
             state: LinkState { mode: LinkMode::Autonomous, ..LinkState::default() },
             rtt_ms: Some(160),
-            detour: None,
             sent_count: 12,
             resolved_count: 5,
-            cancelled_count: 0,
             refunded_count: 1,
             received_count: 3,
             buffered_parcel_count: 2,
@@ -185,21 +175,6 @@ impl Backend for MemoryBackend {
         Ok(Vec::new())
     }
 
-    async fn read_retained_state(
-        &self,
-        _: zledger_types::service::StateQuery,
-    ) -> Result<Vec<u8>, ServiceError> {
-        Ok(Vec::new())
-    }
-
-    async fn read_channel_evidence(
-        &self,
-        _: RegionId,
-        _: zledger_types::service::EvidenceQuery,
-    ) -> Result<zledger_types::service::EvidencePage, ServiceError> {
-        Ok(zledger_types::service::EvidencePage::Outcomes(Vec::new()))
-    }
-
     async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
         Ok(Cut::new(self.genesis.regions().len()))
     }
@@ -220,32 +195,6 @@ impl Backend for MemoryBackend {
             blocked_bank.wait_for(|bank| *bank != Some(key.bank)).await.unwrap();
         }
         self.record_requests(requests)
-    }
-
-    /// No hold here is released.
-    async fn read_release_times(
-        &self,
-        _: BankId,
-        positions: Vec<Position>,
-    ) -> Result<Vec<Option<u64>>, ServiceError> {
-        Ok(vec![None; positions.len()])
-    }
-
-    /// No hold here can be cancelled.
-    async fn cancel_transfers(
-        &self,
-        _: CredentialId,
-        bank: BankId,
-        ids: Vec<TransferId>,
-        _: ReceiptMode,
-    ) -> Result<Acknowledgement, ServiceError> {
-        let records = self.read_transfers(bank, ids).await?;
-        let results = records.iter().map(|records| {
-            records
-                .first()
-                .map_or(RequestResult::NotFound, |record| RequestResult::TooLate(record.status))
-        });
-        Ok(Acknowledgement { results: results.collect(), receipts: Vec::new(), has_resends: false })
     }
 
     async fn read_accounts(
@@ -269,37 +218,12 @@ impl Backend for MemoryBackend {
         Ok(RemoteAccount { account, checkpoint: state.checkpoint, as_of_ms: 1000 })
     }
 
-    async fn list_items(
-        &self,
-        _: ListQuery,
-        _: Option<Position>,
-        _: usize,
-    ) -> std::result::Result<ListPage, ServiceError> {
-        Err(ServiceError::NotFound("this backend has no index".to_owned()))
-    }
-
-    async fn read_audit_record(
-        &self,
-        _: TransferId,
-    ) -> std::result::Result<Option<AuditRecord>, ServiceError> {
-        Err(ServiceError::NotFound("this backend has no index".to_owned()))
-    }
-
-    async fn prove_audit_record(
-        &self,
-        _: Position,
-        _: Option<u64>,
-    ) -> std::result::Result<PublishedProof, ServiceError> {
-        Err(ServiceError::NotFound("this backend has no index".to_owned()))
-    }
-
     async fn read_transfers(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
-        let mut state = self.lock_state();
-        state.looked_up_id_count += ids.len();
+        let state = self.lock_state();
         Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
     }
 
@@ -339,10 +263,6 @@ impl Backend for MemoryBackend {
         Ok(BankReport::default())
     }
 
-    async fn read_flows(&self, _: HoldPeriod) -> Result<FlowReport, ServiceError> {
-        Ok(FlowReport::default())
-    }
-
     async fn read_checkpoint(
         &self,
         number: Option<u64>,
@@ -378,10 +298,10 @@ impl Backend for MemoryBackend {
         Err(ServiceError::NotFound("no certified head".into()))
     }
 
-    async fn sign_statement(&self, nonce: Hash) -> Result<SignedTreeHead, ServiceError> {
+    async fn sign_statement(&self, nonce: Hash) -> Result<SignedStatement, ServiceError> {
         let (blocks, checkpoints) = Default::default();
-        let statement = TreeHeadClaim { region: self.signer.region, nonce, blocks, checkpoints };
-        Ok(SignedTreeHead { statement, signature: self.signer.sign(statement.compute_hash()) })
+        let statement = Statement { region: self.signer.region, nonce, blocks, checkpoints };
+        Ok(SignedStatement { statement, signature: self.signer.sign(statement.compute_hash()) })
     }
 
     async fn prove_headers(&self, _: Vec<u64>, _: u64) -> Result<Vec<HeaderProof>, ServiceError> {
