@@ -5,13 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_consensus::Entry;
+use zledger_consensus::{Entry, LogSource, Resumption};
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
 use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
 
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::restore::is_restored_between;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
@@ -40,6 +41,8 @@ pub enum ExecutorInput {
 pub struct Executor {
     context: Arc<Context>,
     ledger: Ledger,
+    /// The term of the last entry that this incarnation executed.
+    executed_term: Option<u64>,
     outbox: Files,
     scan_requests: Vec<u64>,
     /// The inputs that wait for the id index to flush. The node's window bounds them.
@@ -54,6 +57,7 @@ impl Executor {
         Self {
             context,
             ledger,
+            executed_term: None,
             outbox,
             scan_requests: Vec::new(),
             deferred: VecDeque::new(),
@@ -65,6 +69,7 @@ impl Executor {
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
         let block = decode_block(entry)?;
+        let has_stopped_writes = self.stop_writes_after_possible_loss(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, seal } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
@@ -73,7 +78,7 @@ impl Executor {
             || self.ledger.administration().changed_height == entry.index;
         // The outbox limit must count every acknowledged hold.
         let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view = block.is_sealed || concerns_gateway || has_holds;
+        let changes_view = block.is_sealed || concerns_gateway || has_holds || has_stopped_writes;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
@@ -98,6 +103,24 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    /// An operator who resumed local writes accepted one loss. No other region compares the heads of
+    /// a stopped one, so no alarm would report the next. The consent therefore ends wherever blocks
+    /// may be missing before `entry`. Returns whether it did.
+    fn stop_writes_after_possible_loss(&mut self, entry: &Entry) -> io::Result<bool> {
+        let previous_term = self.executed_term.replace(entry.term);
+        if !self.ledger.administration().has_resumed_local_writes {
+            return Ok(false);
+        }
+        let previous_term =
+            previous_term.map_or_else(|| self.context.history.log.get_term(entry.index - 1), Ok)?;
+        let may_follow_loss = is_restored_between(previous_term, entry.term)
+            || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed);
+        if may_follow_loss {
+            self.ledger.stop_local_writes();
+        }
+        Ok(may_follow_loss)
     }
 
     fn record_work(&mut self, executed: &ExecutedBlock, ports: &impl Ports) {

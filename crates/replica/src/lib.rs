@@ -59,7 +59,8 @@ pub use mirror_host::{MirrorHost, MirrorInput};
 pub use node::{Node, NodeInput};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
-    LogPage, RestoreScope, create_restore_entry, is_restore_entry, restore_directory,
+    LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,
+    restore_directory,
 };
 pub use service::Service;
 pub use settings::Settings;

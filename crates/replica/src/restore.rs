@@ -49,7 +49,12 @@ pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -
 
 /// Returns whether `entry` is one that [`create_restore_entry`] returns for `last`.
 pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
-    entry.index == last.index + 1 && entry.term / TERMS_PER_RESTORE > last.term / TERMS_PER_RESTORE
+    entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
+}
+
+/// Returns whether the region was restored after `earlier_term`, and at or before `later_term`.
+pub fn is_restored_between(earlier_term: u64, later_term: u64) -> bool {
+    earlier_term / TERMS_PER_RESTORE < later_term / TERMS_PER_RESTORE
 }
 
 /// Returns the height of the last restore's entry, or 0 if a checkpoint in `view` covers it.

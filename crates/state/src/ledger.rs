@@ -129,6 +129,11 @@ impl Ledger {
         &self.relations.administration
     }
 
+    /// Clears [`Administration::has_resumed_local_writes`].
+    pub fn stop_local_writes(&mut self) {
+        Arc::make_mut(&mut self.relations.administration).has_resumed_local_writes = false;
+    }
+
     /// Returns, for each region, the index of the first hold parcel that is still needed.
     pub fn get_first_unresolved_parcels(&self) -> Vec<u64> {
         self.relations.channels.iter().map(Channel::resolving_index).collect()

@@ -172,7 +172,9 @@ pub struct Administration {
     pub listing_height: Option<u64>,
     /// The limits on each bank's writes that differ from the defaults.
     pub bank_limits: crate::BankLimits,
-    /// Whether the region accepts local writes despite an alarm about its own history.
+    /// Whether the region accepts local writes despite an alarm about its own history. A replica
+    /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
+    /// only admission may depend on it, and never an outcome.
     pub has_resumed_local_writes: bool,
 }
 

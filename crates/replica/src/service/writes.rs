@@ -140,9 +140,12 @@ impl<P: Ports> Service<P> {
 
     /// Refuses all but an operator's commands once the region is known to have lost or forked its
     /// history, because money that it has forgotten to debit could be spent again. An operator can
-    /// accept that risk, but not ahead of the alarm.
+    /// freeze accounts, and then accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_command = |request| matches!(request, &Request::Administer(_));
+        let is_command = |request: &Request| match request {
+            Request::ChangeAccount(change) => change.is_by_operator,
+            request => matches!(request, Request::Administer(_)),
+        };
         let is_resumption = matches!(requests, [Request::Administer(request)]
             if request.action == AdminAction::ResumeLocalWrites);
         match self.context.get_history_alarm_kind() {
