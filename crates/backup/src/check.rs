@@ -21,6 +21,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
 
 use crate::archive::{decode_head, decode_member_set};
+use crate::stopped::{list_added_urls, require_stopped};
 use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
@@ -31,6 +32,8 @@ const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 const MAX_CLOCK_DIFFERENCE: SignedDuration = SignedDuration::from_mins(1);
 /// A region records a head that it has received within about a second.
 const RECORDING_DELAY: Duration = Duration::from_secs(2);
+/// A comparison is repeated if a region has recorded another head meanwhile.
+const MAX_COMPARISON_COUNT: usize = 4;
 
 /// The operator, and the risks that it accepts explicitly.
 #[derive(Clone, Debug)]
@@ -39,6 +42,8 @@ pub struct CheckOptions {
     pub operator: CredentialId,
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
+    /// The indexes of the replicas that it knows to be stopped, although their hosts do not show it.
+    pub stopped_replicas: Vec<u8>,
     /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
     pub accepts_rollback: bool,
 }
@@ -87,6 +92,9 @@ pub struct Clearance {
     pub expires_at: Timestamp,
     /// See [`CheckOptions::accepts_rollback`].
     pub accepts_rollback: bool,
+    /// See [`CheckOptions::stopped_replicas`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stopped_replicas: Vec<u8>,
     /// By other region. The operator accepted each one that is not `Covered`.
     pub findings: BTreeMap<String, PeerFinding>,
     /// What the restored region records before it serves a client.
@@ -117,6 +125,11 @@ impl Clearance {
         Ok(clearance)
     }
 
+    /// Returns the Unix time of the check.
+    pub(crate) fn get_check_time_ms(&self) -> u64 {
+        (self.expires_at - CLEARANCE_LIFETIME).as_millisecond() as u64
+    }
+
     /// Returns the entry that every host appends to `archive`.
     pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
         let last = archive.read_last_entry()?.context("the backup is empty")?;
@@ -128,12 +141,13 @@ impl Clearance {
 }
 
 /// Verifies `archive` and compares it with every other region. Stores a clearance if `options`
-/// accepts every finding, and otherwise fails with all of them.
+/// accepts every finding, and otherwise fails with all of them. `replica_urls` are those that the
+/// client knows of the backup's region, by index.
 pub async fn check_backup(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
-    replica_indexes: impl Iterator<Item = usize>,
+    replica_urls: &BTreeMap<u8, String>,
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<Clearance> {
@@ -149,12 +163,17 @@ pub async fn check_backup(
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
     }
-    require_stopped(client, region, replica_indexes).await?;
-    tokio::time::sleep(RECORDING_DELAY).await;
-    let records = join_all(peers.iter().map(|peer| PeerRecords::read(client, peer, archive))).await;
+    let (records, mut backup) = read_final_records(
+        archive,
+        genesis,
+        client,
+        &peers,
+        replica_urls,
+        options,
+        report_progress,
+    )
+    .await?;
     let answers = || records.iter().flatten();
-    let heights: Vec<_> = answers().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
-    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
     let Verification { height, header_hash, .. } = backup.verification;
     let findings = records.iter().map(|records| match records {
         Ok(records) => records.compare_backup(&backup),
@@ -176,6 +195,7 @@ pub async fn check_backup(
         header_hash,
         expires_at,
         accepts_rollback,
+        stopped_replicas: options.stopped_replicas.clone(),
         findings,
         credential_changes,
     };
@@ -189,6 +209,45 @@ pub async fn check_backup(
         );
     }
     Ok(write_json(&path, &clearance).map(|()| clearance)?)
+}
+
+/// Returns the records of `peers`, which were still current once every replica of the backup's region
+/// had been seen stopped, and the backup with its heads at their heights.
+async fn read_final_records(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    peers: &[&String],
+    replica_urls: &BTreeMap<u8, String>,
+    options: &CheckOptions,
+    report_progress: Progress<'_>,
+) -> Result<(Vec<Result<PeerRecords>>, ExecutedBackup)> {
+    let region = &archive.manifest.region;
+    require_no_answer(client, region, replica_urls).await?;
+    tokio::time::sleep(RECORDING_DELAY).await;
+    for _ in 0..MAX_COMPARISON_COUNT {
+        let records = join_all(peers.iter().map(|it| PeerRecords::read(client, it, archive))).await;
+        let answers = || records.iter().flatten();
+        let heights: Vec<_> = answers().filter_map(PeerRecords::get_height).collect();
+        let backup = execute_backup(archive, genesis, &heights, report_progress)?;
+
+        let membership = backup.ledger.get_view().membership;
+        let own_sets = backup.list_member_sets();
+        let mut urls = list_added_urls(answers().flat_map(|it| &it.member_sets).chain(&own_sets));
+        urls.extend(replica_urls.clone());
+        urls.retain(|&index, _| !membership.history.is_retired(archive.region, index));
+        require_no_answer(client, region, &urls).await?;
+        urls.retain(|index, _| !options.stopped_replicas.contains(index));
+        require_stopped(region, &urls)?;
+
+        let pairs = peers.iter().zip(&records);
+        let answered = pairs.filter_map(|(peer, records)| Some((peer, records.as_ref().ok()?)));
+        let checks = answered.map(|(peer, records)| records.is_current(client, peer, archive));
+        if !join_all(checks).await.contains(&false) {
+            return Ok((records, backup));
+        }
+    }
+    bail!("the other regions' records of {region} keep changing, so it may be running")
 }
 
 impl CheckOptions {
@@ -242,10 +301,17 @@ impl PeerRecords {
         Ok(Self { head, member_sets, credentials })
     }
 
+    fn get_height(&self) -> Option<u64> {
+        self.head.as_ref().map(Head::height)
+    }
+
+    async fn is_current(&self, client: &Client, peer: &str, archive: &Archive) -> bool {
+        let current = Self::read(client, peer, archive).await;
+        current.is_ok_and(|it| it.head == self.head && it.member_sets == self.member_sets)
+    }
+
     fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
-        let membership = backup.ledger.get_view().membership;
-        let chain = membership.history.get_chain(membership.region);
-        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
+        let own_sets = backup.list_member_sets();
         let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
         let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
         let lost_head = self.head.as_ref().filter(is_lost);
@@ -258,13 +324,13 @@ impl PeerRecords {
 }
 
 /// A replica that still runs could show the other regions a later head after the check.
-async fn require_stopped(
+async fn require_no_answer(
     client: &Client,
     region: &str,
-    replica_indexes: impl Iterator<Item = usize>,
+    urls: &BTreeMap<u8, String>,
 ) -> Result<()> {
-    let check_replica = async |index| match client
-        .pin_replica(region, index)?
+    let check_replica = async |(index, url): (_, &String)| match client
+        .pin_url(url)?
         .get_status(region)
         .await
     {
@@ -274,7 +340,7 @@ async fn require_stopped(
              region. While the region has a majority, restore single replicas instead"
         ),
     };
-    join_all(replica_indexes.map(check_replica)).await.into_iter().collect()
+    join_all(urls.iter().map(check_replica)).await.into_iter().collect()
 }
 
 fn get_clearance_path(archive: &Archive) -> PathBuf {

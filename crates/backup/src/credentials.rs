@@ -21,8 +21,8 @@ pub struct CredentialChanges {
     pub operator: Hash,
     /// Revoked in any other region.
     pub revoked: BTreeSet<Hash>,
-    /// Active in every other region that answered. Without these, revoking the predecessors of
-    /// rotated credentials could leave the region with no operator.
+    /// Active in every other region that answered, or the successor of a role's last credential.
+    /// Without these, revoking the predecessors of rotated credentials would lock their holders out.
     pub issued: BTreeMap<Hash, IssuedCredential>,
 }
 
@@ -34,22 +34,40 @@ impl CredentialChanges {
         peer_lists: &[&[api::Credential]],
     ) -> Result<Self> {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
-        for credential in peer_lists.iter().copied().flatten() {
-            let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
-            let is_active = |it: &api::Credential| it == credential && it.revoked_height.is_none();
-            if backup.revoked.contains_key(&id) {
-                continue;
-            }
-            if credential.revoked_height.is_some() {
-                changes.revoked.insert(Hash(id.0));
-            } else if !backup.issued.contains_key(&id)
-                && peer_lists.iter().all(|list| list.iter().any(is_active))
-            {
-                let record = convert_record(credential);
-                let record = record.with_context(|| format!("credential {id} is malformed"))?;
-                changes.issued.insert(Hash(id.0), record);
+        let peers = peer_lists.iter().map(|list| parse_list(list)).collect::<Result<Vec<_>>>()?;
+        let revoked = peers.iter().flat_map(|peer| peer.revoked.keys());
+        changes.revoked =
+            revoked.filter(|id| !backup.revoked.contains_key(id)).map(|id| Hash(id.0)).collect();
+        let is_newly_revoked = |id: &CredentialId| changes.revoked.contains(&Hash(id.0));
+        let is_valid =
+            |id: &CredentialId| !backup.revoked.contains_key(id) && !is_newly_revoked(id);
+        let is_missing = |id: &CredentialId| is_valid(id) && !backup.issued.contains_key(id);
+
+        // The holder and the expiry are only information, and may differ between regions.
+        let mut issued = BTreeMap::new();
+        for (id, record) in peers.iter().flat_map(|peer| &peer.issued) {
+            let is_listed = |peer: &Credentials| {
+                peer.issued.get(id).is_some_and(|it| it.principal == record.principal)
+            };
+            if is_missing(id) && peers.iter().all(is_listed) {
+                issued.insert(Hash(id.0), record.clone());
             }
         }
+        // A rotation may have reached only some regions.
+        let kept = backup.issued.iter().filter(|(id, _)| is_valid(id)).map(|(_, record)| record);
+        let served_roles: Vec<_> = kept.chain(issued.values()).map(|it| it.principal).collect();
+        for (old_id, old) in backup.issued.iter().filter(|(id, _)| is_newly_revoked(id)) {
+            if served_roles.contains(&old.principal) {
+                continue;
+            }
+            let revoking_peers = peers.iter().filter(|peer| peer.revoked.contains_key(old_id));
+            for (id, record) in revoking_peers.flat_map(|peer| &peer.issued) {
+                if is_missing(id) && record.principal == old.principal {
+                    issued.insert(Hash(id.0), record.clone());
+                }
+            }
+        }
+        changes.issued = issued;
         Ok(changes)
     }
 
@@ -70,6 +88,22 @@ impl CredentialChanges {
         };
         (0..).zip(issuances.chain(revocations)).map(build_request).collect()
     }
+}
+
+/// Returns the active credentials of `list` as `issued`, and the others as `revoked`.
+fn parse_list(list: &[api::Credential]) -> Result<Credentials> {
+    let mut credentials = Credentials::default();
+    for credential in list {
+        let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
+        if let Some(height) = credential.revoked_height {
+            credentials.revoked.insert(id, height);
+        } else {
+            let record = convert_record(credential);
+            let record = record.with_context(|| format!("credential {id} is malformed"))?;
+            credentials.issued.insert(id, record);
+        }
+    }
+    Ok(credentials)
 }
 
 fn convert_record(credential: &api::Credential) -> Option<IssuedCredential> {

@@ -10,10 +10,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::Serialize;
+use zledger_consensus::Configuration;
 use zledger_replica::decode_block;
 use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Genesis, Hash, MAX_REGION_COUNT, Membership, RegionId, Stream};
+use zledger_types::{
+    CertifiedHead, Genesis, Hash, MAX_REGION_COUNT, MemberSet, Membership, RegionId, Stream,
+};
 
 use crate::archive::decode_head;
 use crate::{Archive, Progress};
@@ -47,7 +50,18 @@ pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
+    /// The height of the last block that changed the voters or the learners, or 0.
+    pub configuration_height: u64,
     pub ledger: Ledger,
+}
+
+impl ExecutedBackup {
+    /// Returns the region's own member sets, with the one that is not endorsed yet.
+    pub fn list_member_sets(&self) -> Vec<MemberSet> {
+        let membership = self.ledger.get_view().membership;
+        let chain = membership.history.get_chain(membership.region);
+        chain.iter().map(|it| &it.set).chain(&membership.pending).cloned().collect()
+    }
 }
 
 /// Like [`verify_backup`], and keeps the heads at `heights`.
@@ -61,12 +75,15 @@ pub(crate) fn execute_backup(
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
-    let mut header_hash = genesis.id();
+    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
     for entries in archive.read_files() {
         for entry in entries? {
             let Execution { header_hash: hash, checkpoints, seal, .. } =
                 ledger.execute(&decode_block(&entry)?, &mut outbox)?;
             header_hash = hash;
+            if Configuration::from_entry(&entry).is_some() {
+                configuration_height = entry.index;
+            }
             if let Some(hash) = seal.map(|seal| seal.head.compute_hash()) {
                 matcher.unmatched.insert(entry.index, hash);
                 selected.extend(heights.contains(&entry.index).then_some((entry.index, hash)));
@@ -95,7 +112,7 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
+    Ok(ExecutedBackup { verification, head_hashes: selected, configuration_height, ledger })
 }
 
 #[derive(Default)]

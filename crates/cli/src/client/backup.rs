@@ -1,5 +1,6 @@
 //! `zledger backup`: creates, verifies, checks and restores a copy of one region's log.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -61,6 +62,10 @@ enum Command {
         /// Go on if this region does not answer. If it has seen more, its alarm follows later
         #[arg(long = "skip-region", value_name = "NAME")]
         skipped_regions: Vec<String>,
+        /// State that this replica is stopped and stays so, although its host is unreachable. If it
+        /// runs, the region's money can be spent twice
+        #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
+        stopped_replicas: Vec<u8>,
         /// Go on although another region has seen more, or a data directory has more. This loses
         /// acknowledged transfers. In the first case, an alarm stops the region's channels and
         /// its writes
@@ -80,6 +85,10 @@ enum Command {
         /// Rename the present data directory if it is not empty
         #[arg(long)]
         move_aside: bool,
+        /// Go on although this host has, or may have had, blocks that the backup lacks. This can
+        /// lose acknowledged transfers
+        #[arg(long, requires = "whole_region")]
+        accept_rollback: bool,
     },
 }
 
@@ -109,12 +118,24 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
             (json!(verification), format!("verified {}", format_verification(&verification)))
         }
-        Command::Check { directory, skipped_regions, accept_rollback } => {
-            check(&options, &directory, skipped_regions, accept_rollback, progress)?
-        }
-        Command::Restore { directory, config, whole_region, move_aside } => {
+        Command::Check { directory, skipped_regions, stopped_replicas, accept_rollback } => check(
+            &options,
+            &directory,
+            skipped_regions,
+            stopped_replicas,
+            accept_rollback,
+            progress,
+        )?,
+        Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
             let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
-            restore(&directory, &ServerConfig::load(&config)?, scope, move_aside, progress)?
+            restore(
+                &directory,
+                &ServerConfig::load(&config)?,
+                scope,
+                move_aside,
+                accept_rollback,
+                progress,
+            )?
         }
     };
     bar.finish_and_clear();
@@ -139,7 +160,7 @@ fn create_online(
     run_to_completion(copy_from_cluster(
         &mut archive,
         &session.client,
-        replicas,
+        0..replicas.len(),
         bytes_per_second,
         progress,
     ))?;
@@ -150,6 +171,7 @@ fn check(
     options: &Options,
     directory: &Path,
     skipped_regions: Vec<String>,
+    stopped_replicas: Vec<u8>,
     accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
@@ -163,8 +185,8 @@ fn check(
         &archive,
         &genesis,
         &session.client,
-        replicas,
-        &CheckOptions { operator, skipped_regions, accepts_rollback },
+        &replicas,
+        &CheckOptions { operator, skipped_regions, stopped_replicas, accepts_rollback },
         progress,
     ))?;
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
@@ -187,14 +209,16 @@ fn restore(
     config: &ServerConfig,
     scope: RestoreScope,
     moves_aside: bool,
+    accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let (genesis, signer) = zledger_server::load_identity(config)?;
     let options = RestoreOptions {
-        data_directory: &config.data_directory,
+        config,
         marker_path: &zledger_server::get_marker_path(&config.runtime_directory, &signer),
         scope,
         moves_aside,
+        accepts_rollback,
         index_secret: rand::random(),
     };
     let report =
@@ -203,15 +227,17 @@ fn restore(
     if let Some(path) = &report.previous_directory {
         text += &format!("the former data directory is now {}\n", path.display());
     }
+    for path in &report.discarded_directories {
+        text += &format!("the region loses the blocks that only {} has\n", path.display());
+    }
     Ok((json!(report), text))
 }
 
-fn list_replicas(session: &Session, region: &str) -> Result<std::ops::Range<usize>> {
+/// Returns the URLs of the cluster file, by replica index.
+fn list_replicas(session: &Session, region: &str) -> Result<BTreeMap<u8, String>> {
     let entry = session.cluster.regions.get(region);
-    Ok(0..entry
-        .with_context(|| format!("the cluster file has no region {region:?}"))?
-        .replicas
-        .len())
+    let entry = entry.with_context(|| format!("the cluster file has no region {region:?}"))?;
+    Ok((0..=u8::MAX).zip(entry.replicas.iter().map(|replica| replica.url.clone())).collect())
 }
 
 fn describe_copy(archive: &Archive, previous_height: u64) -> Report {

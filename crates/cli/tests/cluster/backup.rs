@@ -1,5 +1,9 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
+mod accepted_rollback;
+mod members;
+mod surviving_disks;
+
 use std::fs;
 use std::time::Duration;
 
@@ -16,6 +20,23 @@ const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
 
 fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
     format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
+}
+
+fn format_region_restore(replica: &ReplicaName) -> String {
+    format!("{} --whole-region", format_restore(replica))
+}
+
+fn format_disk_copy(ReplicaName { region, index }: &ReplicaName) -> String {
+    format!("backup create backup --from-disk replicas/{region}-{index}/server.toml")
+}
+
+async fn assert_refusal(cluster: &TestCluster, command: &str, expected_cause: &str) {
+    let refusal = cluster.run_failing(command).await;
+    assert!(refusal.contains(expected_cause), "{command}: {refusal}");
+}
+
+fn erase_disk(cluster: &TestCluster, replica: &ReplicaName) {
+    fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
 }
 
 /// Extends the backup of `sg` until it has everything that is committed now.
@@ -249,6 +270,45 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     assert_eq!(new.send_transfer(&request).await.unwrap().status, Settled);
     cluster.run_json("audit export --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
+}
+
+/// One rotation has reached both other regions, with different holders, and one only `fra`.
+#[tokio::test]
+async fn restored_region_records_the_successor_of_each_credential_that_it_revokes() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    back_up(&cluster).await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    let first = create_credential(&cluster, "first", "bank-1").await;
+    let second = create_credential(&cluster, "second", "bank-2").await;
+    let regional = create_credential(&cluster, "regional", "bank-1").await;
+    for command in [
+        "issue first/bank-1.pem --holder Hub --region fra",
+        "issue first/bank-1.pem --holder hub --region va",
+        "revoke credentials/bank-1.pem --region fra,va",
+        "rotate second/bank-2.pem --holder hub --replaces credentials/bank-2.pem --region fra",
+        "issue regional/bank-1.pem --holder branch --region fra",
+    ] {
+        cluster.run_json(&format!("admin credential {command}")).await;
+    }
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup").await;
+    restore_single_replica(&cluster).await;
+    for successor in [first, second] {
+        successor.get_directory("sg").await.unwrap();
+    }
+    assert!(regional.get_directory("sg").await.unwrap_err().has_code(ProblemCode::Forbidden));
+}
+
+#[tokio::test]
+async fn incremental_backup_reports_a_damaged_earlier_file() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    back_up(&cluster).await;
+    cluster.open_account("sg:1:1", 1).await;
+    back_up(&cluster).await;
+    fs::write(cluster.get_directory().join(format!("backup/blocks-{:020}", 1)), [0; 64]).unwrap();
+    let refusal = cluster.run_failing("backup create backup --region sg").await;
+    assert!(refusal.contains("the backup is damaged"), "{refusal}");
 }
 
 /// A host kept its key after the rotation, and continued the old chain with it.

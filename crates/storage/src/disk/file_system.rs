@@ -15,6 +15,7 @@ pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds the lock.
     directory: fs::File,
+    are_files_writable: bool,
     failure_handler: FailureHandler,
 }
 
@@ -59,9 +60,12 @@ impl FileSystemDisk {
         let path = path.into();
         let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
         match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
-            }
+            Ok(()) => Ok(Self {
+                path,
+                directory,
+                are_files_writable: true,
+                failure_handler: FailureHandler(Arc::new(|_| ())),
+            }),
             Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
@@ -80,6 +84,12 @@ impl FileSystemDisk {
         self
     }
 
+    /// Opens files only for reading, which a file system that is mounted read-only permits.
+    pub fn with_read_only_files(mut self) -> Self {
+        self.are_files_writable = false;
+        self
+    }
+
     fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
         validate_name(name)?;
         Ok(self.path.join(name))
@@ -90,7 +100,7 @@ impl FileSystemDisk {
         let file = self.failure_handler.check_result(
             "open",
             &path,
-            options.read(true).write(true).open(&path),
+            options.read(true).write(self.are_files_writable).open(&path),
         )?;
         Ok(Arc::new(FileSystemFile {
             path,

@@ -1,0 +1,101 @@
+//! A region's restore when its members have changed, or are not known to be stopped.
+
+use std::net::TcpStream;
+use std::time::Duration;
+
+use tokio::net::TcpSocket;
+use zledger_config::ClusterFile;
+use zledger_testbed::ReplicaName;
+
+use super::{assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore};
+use crate::support::{TestCluster, wait_until};
+
+/// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
+fn save_cluster_file(cluster: &TestCluster, url: &str) {
+    let mut file = ClusterFile::load(&ClusterFile::resolve_path(cluster.get_directory())).unwrap();
+    let replicas = &mut file.regions.get_mut("sg").unwrap().replicas;
+    replicas.truncate(1);
+    replicas[0].url = url.to_owned();
+    file.save(&cluster.get_directory().join("edited.json")).unwrap();
+}
+
+#[tokio::test]
+async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    back_up(&cluster).await;
+    assert_refusal(&cluster, "backup check backup --stopped-replica 0", "is running").await;
+    cluster.controller.pause(&ReplicaName::new("sg", 0)).await.unwrap();
+    assert_refusal(&cluster, "backup check backup --timeout 1", "it accepts connections").await;
+
+    // A listener with a full backlog drops connection requests, as a host that is cut off does.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, _listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
+    let connect = || TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
+    let _connections = Vec::from_iter(std::iter::from_fn(connect));
+    save_cluster_file(&cluster, &format!("https://{address}"));
+    let check = "backup check backup --cluster edited.json --timeout 1";
+    assert_refusal(&cluster, check, "its host is unreachable").await;
+    cluster.run_json(&format!("{check} --stopped-replica 0")).await;
+}
+
+#[tokio::test]
+async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 1, |options| options.topology.spare_count = 1)
+            .await;
+    let replicas = [0, 1].map(|index| ReplicaName::new("sg", index));
+    let [first_url, added_url] =
+        replicas.each_ref().map(|it| format!("https://{}", cluster.load_config(it).api_address));
+    save_cluster_file(&cluster, &first_url);
+    back_up(&cluster).await;
+    cluster.run_json(&format!("admin replace-replica sg 0 {added_url}")).await;
+    cluster.run_json("backup create current --region sg").await;
+    cluster.kill_replicas(&replicas[..1]).await;
+    erase_disk(&cluster, &replicas[0]);
+    assert_refusal(&cluster, "backup check current --cluster edited.json", "sg-1 is running").await;
+
+    // Only the host knows of a replica that was added after this backup.
+    cluster.run_json("backup check backup --cluster edited.json").await;
+    let restore = format_region_restore(&replicas[0]);
+    assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "may be running").await;
+    cluster.kill_replicas(&replicas).await;
+    assert_refusal(&cluster, &restore, "this host has recorded member set").await;
+    cluster.run_json(&format!("{restore} --accept-rollback")).await;
+    cluster.restart_replicas(&replicas[..1]).await;
+    cluster.open_account("sg:1:1", 1).await;
+}
+
+#[tokio::test]
+async fn restored_region_needs_no_replica_that_it_removed_during_an_outage() {
+    let cluster = TestCluster::start(&["sg", "fra"], 2).await;
+    back_up(&cluster).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.run_json(&format!("admin remove-replica sg {}", replicas[1].index)).await;
+    cluster.open_account("sg:1:1", 7).await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&format_disk_copy(&replicas[0])).await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_region_restore(&replicas[0])).await;
+    cluster.restart_replicas(&replicas[..1]).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
+    assert_refusal(&cluster, &format_region_restore(&replicas[1]), "is no member").await;
+}
+
+#[tokio::test]
+async fn backup_whose_keys_are_erased_is_refused() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    back_up(&cluster).await;
+    cluster.run_json("admin rotate-key sg").await;
+    let key_path = cluster.load_config(&replicas[0]).signing_key;
+    wait_until("the retired key is erased", async || {
+        zledger_config::load_signing_keys(&key_path).unwrap().len() == 1
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    erase_disk(&cluster, &replicas[0]);
+    cluster.run_json("backup check backup --accept-rollback").await;
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), "lacks the key").await;
+}

@@ -1,0 +1,95 @@
+//! A region's restore keeps the blocks of a surviving disk, in whatever order its steps are run.
+
+use std::fs;
+
+use zledger_testbed::ReplicaName;
+
+use super::{
+    assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
+    restore_single_replica,
+};
+use crate::support::TestCluster;
+
+const CHECK: &str = "backup check backup";
+const LATER_BLOCKS: &str = "after the backup's height";
+
+/// Returns a stopped region whose first replica has a transfer of 7 that the backup lacks. The
+/// other disks are lost.
+async fn lose_other_disks(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
+    let cluster = TestCluster::start(&["sg"], replica_count).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    replicas[1..].iter().for_each(|replica| erase_disk(&cluster, replica));
+    (cluster, replicas)
+}
+
+async fn assert_complete_restore(cluster: &TestCluster, replicas: &[ReplicaName]) {
+    for replica in replicas.iter().rev() {
+        cluster.run_json(&format_disk_copy(replica)).await;
+    }
+    cluster.run_json(CHECK).await;
+    for replica in replicas {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    cluster.restart_replicas(replicas).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
+}
+
+#[tokio::test]
+async fn backup_is_extended_again_after_some_hosts_were_restored() {
+    let (cluster, replicas) = lose_other_disks(2).await;
+    cluster.run_json(CHECK).await;
+    cluster.run_json(&format_region_restore(&replicas[1])).await;
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), LATER_BLOCKS).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn disk_with_a_flipped_bit_keeps_its_blocks() {
+    let (cluster, replicas) = lose_other_disks(1).await;
+    let path = cluster.load_config(&replicas[0]).data_directory.join("log-0000000000");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[520] ^= 1;
+    fs::write(path, bytes).unwrap();
+    cluster.run_json(CHECK).await;
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), LATER_BLOCKS).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn directory_that_was_moved_aside_by_mistake_keeps_its_blocks() {
+    let (cluster, replicas) = lose_other_disks(1).await;
+    cluster.run_json(CHECK).await;
+    cluster.run_json(&format_restore(&replicas[0])).await;
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), LATER_BLOCKS).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn accepted_rollback_covers_no_block_from_after_its_check() {
+    let (cluster, replicas) = lose_other_disks(1).await;
+    cluster.run_json(&format!("{CHECK} --accept-rollback")).await;
+    restore_single_replica(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    cluster.kill_replicas(&replicas).await;
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), LATER_BLOCKS).await;
+    // The blocks whose loss was accepted are no obstacle to the next restore.
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn rollback_is_accepted_for_one_host() {
+    let (cluster, replicas) = lose_other_disks(1).await;
+    cluster.run_json(CHECK).await;
+    cluster.run_json(&format_restore(&replicas[0])).await;
+    let restore = format!("{} --accept-rollback", format_region_restore(&replicas[0]));
+    let report = cluster.run_json(&restore).await;
+    let discarded = report["discarded_directories"][0].as_str().unwrap();
+    assert!(fs::exists(format!("{discarded}/identity")).unwrap());
+    restore_single_replica(&cluster).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
