@@ -3,11 +3,11 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
+    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
+    HostStatus, Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt,
+    ReceiptMode, RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
+    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -45,6 +45,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the region's settings, linearizably.
     fn read_settings(&self) -> impl Reply<RegionSettings>;
+
+    /// Reads, linearizably, the action of the command that is recorded with `id`.
+    fn read_command(&self, id: TransferId) -> impl Reply<Option<AdminAction>>;
 
     /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
     /// any revocation of `credential`.

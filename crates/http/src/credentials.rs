@@ -28,6 +28,9 @@ const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
+/// A replica that awaits its addition has no chain in which to find the operator's credential. It
+/// only states its public key there, which takes effect through a recorded operator's command.
+const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How one request is checked.
@@ -55,9 +58,10 @@ impl<B: Backend> CredentialCheck<B> {
             || administration.admits_unlisted_operator()
             || self.backend.is_recovery_operator(self.identity.credential);
         is_admitted.then_some(()).ok_or_else(|| {
-            let cause = "cannot record itself, because the region has an operator; if that one's \
-                         key is lost or expired, install this certificate as \
-                         recovery-operator.pem on the region's hosts";
+            let cause = "cannot record itself, because the region has an operator, who must run \
+                         `zledger admin credential issue` for it; if that one's key is lost or \
+                         expired, install this certificate as recovery-operator.pem on the \
+                         region's hosts";
             self.create_refusal(ProblemCode::Forbidden, cause)
         })
     }
@@ -94,9 +98,10 @@ impl<B: Backend> CredentialCheck<B> {
     }
 
     pub fn select_rule(&self, route: &str, method: &Method) -> RouteRule {
-        let is_own_command =
-            route == COMMAND_ROUTE && self.identity.principal == Principal::Operator;
-        let may_be_unrecorded = is_own_command
+        let is_open_to_operators =
+            route == COMMAND_ROUTE || (route == ENROLLMENT_ROUTE && self.is_awaiting_addition());
+        let may_be_unrecorded = (is_open_to_operators
+            && self.identity.principal == Principal::Operator)
             || OPEN_ROUTES.contains(&route)
             || (MONITORING_ROUTES.contains(&route) && !self.can_refuse_monitoring());
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
@@ -140,6 +145,12 @@ impl<B: Backend> CredentialCheck<B> {
     /// An initial credential also becomes invalid when the enforcement starts without it.
     fn has_become_invalid(&self, was_active: bool) -> bool {
         if was_active { !self.is_active() } else { self.is_revoked() }
+    }
+
+    fn is_awaiting_addition(&self) -> bool {
+        let membership = self.backend.get_membership();
+        let next_index = membership.history.get_next_index(membership.region);
+        u16::from(self.backend.get_status().replica) >= next_index
     }
 
     fn can_refuse_monitoring(&self) -> bool {

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
+    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
+    HostStatus, Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt,
+    ReceiptMode, RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
+    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -50,6 +50,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_settings(&self) -> impl Reply<RegionSettings> {
         self.service.read_settings()
+    }
+
+    fn read_command(&self, id: TransferId) -> impl Reply<Option<AdminAction>> {
+        self.service.read_command(id)
     }
 
     fn submit(

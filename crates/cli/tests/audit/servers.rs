@@ -111,6 +111,10 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn read_command(&self, _: TransferId) -> Answer<Option<zledger_types::AdminAction>> {
+        refuse_request()
+    }
+
     async fn read_log(&self, _: RangeInclusive<u64>) -> Answer<Vec<u8>> {
         refuse_request()
     }

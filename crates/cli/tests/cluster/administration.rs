@@ -105,3 +105,14 @@ async fn outbox_limit_counts_holds_that_are_not_sealed_yet() {
         assert!(refusal.has_code(ProblemCode::Overloaded), "limit {limit}: {refusal}");
     }
 }
+
+#[tokio::test]
+async fn repeated_link_command_has_its_outcome_after_a_later_one() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let command = format!("admin set-link --enter-rtt-ms 800 --id {}", Uuid::new_v4());
+    let position = cluster.run_json(&command).await["regions"]["sg"]["position"].take();
+    cluster.run_json("admin set-link --max-buffered-count 7").await;
+    assert_eq!(cluster.run_json(&command).await["regions"]["sg"]["position"], position);
+    assert_eq!(cluster.run_json("admin show").await["sg"]["link"]["max_buffered_count"], 7);
+    assert!(cluster.run_failing(&command.replace("-ms 800", "-ms 900")).await.contains("409"));
+}

@@ -218,7 +218,7 @@ fn report_unknown_transfer(sender: BankId, id: TransferId) -> Error {
     Error::for_field(ProblemCode::NotFound, "id", id, detail)
 }
 
-fn parse_transfer_id(text: &str) -> Result<TransferId> {
+pub(super) fn parse_transfer_id(text: &str) -> Result<TransferId> {
     let result = text.parse::<Uuid>().map(TransferId::from);
     result
         .map_err(|error| Error::for_invalid_field("id", text, format!("expected a UUID: {error}")))

@@ -78,6 +78,11 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/admin/enrollments", Some(json!("")), &["operator"]),
         ("/v1/admin/commands", Some(command), &["operator"]),
         ("/v1/admin/settings", None, &["operator", "auditor"]),
+        (
+            "/v1/admin/commands/00000000-0000-0000-0000-000000000001/link",
+            None,
+            &["operator", "auditor"],
+        ),
         ("/v1/admin/credentials", None, &["operator", "auditor"]),
         ("/v1/admin/log?first=1&last=1", None, &["operator"]),
         ("/v1/admin/recorded-heads", None, &["operator"]),

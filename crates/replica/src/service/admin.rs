@@ -4,10 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use zledger_types::{Administration, RegionSettings, ServiceError};
+use zledger_types::{
+    AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
+    TransferId,
+};
 
 use super::Service;
 use crate::Ports;
+use crate::history::Side;
 
 impl<P: Ports> Service<P> {
     /// Returns the replicated settings as far as this replica has executed, without waiting.
@@ -28,6 +32,24 @@ impl<P: Ports> Service<P> {
     /// Returns how long a request waits for a leader and a majority.
     pub fn get_request_timeout(&self) -> Duration {
         Duration::from_micros(self.context.settings.get_request_timeout_us())
+    }
+
+    /// Reads, linearizably, the action of the command that is recorded with `id`.
+    pub async fn read_command(&self, id: TransferId) -> Result<Option<AdminAction>, ServiceError> {
+        self.wait_until_current().await?;
+        let key = RequestKey { bank: BankId::TREASURY, id };
+        self.read_blocks(key.bank, 1, &mut Vec::new(), |reader| {
+            let mut action = None;
+            reader.find_events(Side::Source, &[key], |_, _, event| {
+                if let Event::Request { request, .. } = event
+                    && let Request::Administer(command) = &*request
+                {
+                    action = Some(command.action.clone());
+                }
+            })?;
+            Ok(action)
+        })
+        .await
     }
 
     /// Reads the region's settings, linearizably.

@@ -171,6 +171,13 @@ impl Backend for MemoryBackend {
         Ok(RegionSettings { administration: self.get_administration(), ..Default::default() })
     }
 
+    async fn read_command(
+        &self,
+        _: TransferId,
+    ) -> Result<Option<zledger_types::AdminAction>, ServiceError> {
+        Ok(None)
+    }
+
     async fn read_log(&self, _: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
         Ok(Vec::new())
     }
