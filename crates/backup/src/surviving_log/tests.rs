@@ -4,6 +4,8 @@ use std::ops::Range;
 use tempfile::TempDir;
 use zledger_consensus::HardState;
 use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions, LogRepair};
+use zledger_types::Block;
+use zledger_types::encoding::Format;
 
 use super::*;
 use crate::archive::tests::open_archive;
@@ -29,7 +31,8 @@ impl Host {
         Log::format(&disk).unwrap();
         let (mut writer, _) = Log::open(disk, OPTIONS).unwrap();
         for (index, &term) in (1..).zip(terms) {
-            let payload = vec![index as u8; PAYLOAD_BYTES].into();
+            let payload =
+                [Block::default().encode(), vec![index as u8; PAYLOAD_BYTES]].concat().into();
             let state =
                 HardState { term, commit_index: commit_index.min(index), ..HardState::default() };
             writer.append(&state, &[Entry { index, term, payload, ..Entry::default() }]).unwrap();

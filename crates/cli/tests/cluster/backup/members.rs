@@ -23,9 +23,10 @@ fn save_cluster_file(cluster: &TestCluster, url: &str) {
 async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     back_up(&cluster).await;
-    assert_refusal(&cluster, "backup check backup --stopped-replica 0", "is running").await;
     cluster.controller.pause(&ReplicaName::new("sg", 0)).await.unwrap();
     assert_refusal(&cluster, "backup check backup --timeout 1", "it accepts connections").await;
+    cluster.controller.resume(&ReplicaName::new("sg", 0)).await.unwrap();
+    assert_refusal(&cluster, "backup check backup --stopped-replica 0", "is running").await;
 
     // A listener with a full backlog drops connection requests, as a host that is cut off does.
     let socket = TcpSocket::new_v4().unwrap();
