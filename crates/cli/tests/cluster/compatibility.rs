@@ -62,6 +62,11 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
     check_set("0.1.0").await;
 }
 
+#[tokio::test]
+async fn release_0_2_0_is_opened_verified_and_continued() {
+    check_set("0.2.0").await;
+}
+
 /// An activity index that is truncated and rebuilt has the same inode and contents. Only one that
 /// is kept can show damage from before the start.
 #[tokio::test]
@@ -114,7 +119,7 @@ async fn check_set(name: &str) {
 /// datagram, so holds stay open and only the stored mirrors can answer remote reads.
 pub async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
     TestCluster::start_with_options(&REGIONS, 1, |options| {
-        archive::unpack_set(name, &options.directory, &options.topology);
+        archive::unpack_set(name, &options.directory);
         prepare(&options.directory);
         let conditions = LinkConditions { loss_percent: 100.0, ..LinkConditions::default() };
         options.links = vec![LinkOptions { between: REGIONS.map(String::from), conditions }];
@@ -168,6 +173,11 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
         let is_transient = name.ends_with(".tmp") || name == "derived-scrub-position";
         // Each start creates the empty derived files and the preallocated log segment again.
         if is_transient || contents.iter().skip(FILE_HEADER_BYTES).all(|&byte| byte == 0) {
+            continue;
+        }
+        // A merge can be due at the start. Over the cut link, only stored layers can be its input.
+        let is_merged = path.with_file_name("mirror-data-0000000002").exists();
+        if name.starts_with("mirror-data") && is_merged {
             continue;
         }
         assert_eq!(handle.metadata().unwrap().nlink(), 1, "{region} removed {name}");
