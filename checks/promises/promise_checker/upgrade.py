@@ -30,7 +30,8 @@ async def run_upgrade(cluster: Cluster, client: Client, links: LinkFaults) -> No
         activation = group.create_task(_activate_version(links))
         for injector in (links, *regions):
             group.create_task(_repeat_episode(injector, activation))
-    await links.administer("credential", "record-initial")
+    if client.record.trust_root["version"] == 1:
+        await links.administer("credential", "record-initial")
 
 
 async def _upgrade_region(faults: RegionFaults) -> None:

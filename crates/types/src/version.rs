@@ -23,8 +23,10 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The version of release 0.2.
     pub const V2: Self = Self(2);
+    /// The version of release 0.3.
+    pub const V3: Self = Self(3);
     /// The highest version that this build supports.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Returns whether this build can read and execute the version.
     pub fn is_supported(self) -> bool {
