@@ -122,7 +122,9 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn get_rule(&self, voters: MemberMask) -> QuorumRule {
         let tolerated_rollbacks = self.config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks);
-        QuorumRule::new(voters.count_members(), tolerated_rollbacks)
+        let superseded_count = voters.iter().filter(|&it| self.presence.is_superseded(it)).count();
+        let undetected_count = tolerated_rollbacks.saturating_sub(superseded_count as u8);
+        QuorumRule::new(voters.count_members(), undetected_count)
     }
 
     /// Returns how many more proven members would make a quorum of those that have a trust.

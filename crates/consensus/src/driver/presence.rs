@@ -2,7 +2,7 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, RejoinWait, Trust};
+use crate::{DiskOrigin, LogSource, Message, RejoinWait, Trust};
 
 /// Indexed by member.
 pub(super) struct Presence(Box<[Option<Contact>; 256]>);
@@ -14,6 +14,8 @@ struct Contact {
     /// The arrival of the first and of the latest message from that incarnation.
     first_tick: u64,
     last_tick: u64,
+    /// Whether the sender's disk is from an earlier group with the same members.
+    is_superseded: bool,
 }
 
 impl Default for Presence {
@@ -27,7 +29,11 @@ impl Presence {
         let contact = &mut self.0[usize::from(sender.member)];
         let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
         let first_tick = previous.map_or(tick, |it| it.first_tick);
-        *contact = Some(Contact { sender, first_tick, last_tick: tick });
+        *contact = Some(Contact { sender, first_tick, last_tick: tick, is_superseded: false });
+    }
+
+    pub fn is_superseded(&self, member: u8) -> bool {
+        self.0[usize::from(member)].is_some_and(|contact| contact.is_superseded)
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
@@ -36,6 +42,16 @@ impl Presence {
 }
 
 impl<L: LogSource> Consensus<L> {
+    /// Takes the place of [`Self::handle_message`] if the disk of member `from` is from an earlier
+    /// group with the same members. The member counts as behind, and as one of the tolerated
+    /// rollbacks, as it would if its disk were only old. The contents of `message` are ignored.
+    pub fn handle_superseded_member(&mut self, from: u8, message: &Message) {
+        let (incarnation, tick) = (message.incarnation, self.tick_count);
+        let sender = Sender { member: from, term: 0, incarnation, trust: Trust::Behind };
+        self.presence.0[usize::from(from)] =
+            Some(Contact { sender, first_tick: tick, last_tick: tick, is_superseded: true });
+    }
+
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
