@@ -67,6 +67,8 @@ pub enum RejoinWait {
     Voters(MemberMask),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
+    /// The member refuses its vote to a restored log, which lacks its entries from this index on.
+    Restore(u64),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
         /// The last index that is durable on this member.
@@ -96,6 +98,11 @@ impl fmt::Display for RejoinWait {
                 Vec::from_iter(voters.iter())
             ),
             Self::Election => write!(formatter, "waiting for an election"),
+            Self::Restore(index) => write!(
+                formatter,
+                "other members were restored from a backup that lacks this member's entries from \
+                 index {index} on; stop them all, and repeat the restore with this disk"
+            ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
                 formatter,
                 "catching up: at index {durable_index}, leader committed {leader_commit_index}"

@@ -4,7 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_consensus::{Configuration, DiskOrigin, Entry, HardState, LogSource};
+pub use zledger_consensus::is_restored_between;
+use zledger_consensus::{
+    Configuration, DiskOrigin, Entry, HardState, LogSource, TERMS_PER_RESTORE,
+};
 use zledger_storage::{Disk, Log, LogOptions, LogReader};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
@@ -12,11 +15,6 @@ use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
 use crate::identity::Identity;
 use crate::message::find_entry_version;
 use crate::node::Leadership;
-
-/// A region's restore raises its term to the next multiple of this, which elections never reach.
-/// The terms in the log therefore show where it was restored. New entries also cannot be mistaken
-/// for the lost ones at the same heights, which a backup or a forgotten disk may still hold.
-const TERMS_PER_RESTORE: u64 = 1 << 44;
 
 /// Consecutive entries of a region's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,11 +48,6 @@ pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -
 /// Returns whether `entry` is one that [`create_restore_entry`] returns for `last`.
 pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
     entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
-}
-
-/// Returns whether the region was restored after `earlier_term`, and at or before `later_term`.
-pub fn is_restored_between(earlier_term: u64, later_term: u64) -> bool {
-    earlier_term / TERMS_PER_RESTORE < later_term / TERMS_PER_RESTORE
 }
 
 /// Returns the height of the last restore's entry, or 0 if a checkpoint in `view` covers it.

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
-use crate::{Config, LogSource, Trust};
+use crate::{Config, LogSource, RejoinWait, Trust, is_restored_between};
 
 /// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
 /// is the least that leaves a whole tick between them.
@@ -32,6 +32,8 @@ pub(super) struct Election {
     campaign: (StateRole, u64),
     /// Grants that raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
+    /// The last candidate whose restored log lacked this member's entries, and its last index.
+    refused_restore: Option<(u8, u64)>,
 }
 
 /// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
@@ -56,6 +58,7 @@ impl Election {
             failover: None,
             campaign: (StateRole::Follower, 0),
             grants: Default::default(),
+            refused_restore: None,
         }
     }
 
@@ -103,6 +106,7 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.get_leader().is_some() {
             self.election.cancel_failover();
+            self.election.refused_restore = None;
         }
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
@@ -157,6 +161,15 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
+        // A restore's term outranks every log without having won an election. So it is no evidence
+        // that the entries which it would replace were never committed.
+        let log = &self.raft.raft_log;
+        if last.index <= log.last_index()
+            && log.term(last.index).is_ok_and(|term| is_restored_between(term, last.term))
+        {
+            self.election.refused_restore = Some((sender.member, last.index));
+            return;
+        }
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
@@ -172,6 +185,12 @@ impl<L: LogSource> Consensus<L> {
             message.context = raft::CAMPAIGN_TRANSFER.into();
         }
         self.step_raft(message);
+    }
+
+    /// Returns the wait of a member that refuses a reachable candidate's restored log.
+    pub fn get_restore_wait(&self) -> Option<RejoinWait> {
+        let (candidate, index) = self.election.refused_restore?;
+        self.get_reachable_trust(candidate).map(|_| RejoinWait::Restore(index))
     }
 
     pub(super) fn handle_vote_reply(
