@@ -1,14 +1,21 @@
 //! `zledger server`: runs, checks, formats or attests one replica.
 
-use std::io::{self, IsTerminal, Write};
+mod logger;
+
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Context;
-use tracing_subscriber::EnvFilter;
 use zledger_config::ServerConfig;
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
+
+use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
+
+/// A process aborts this long after a panic, even if it cannot write the message.
+const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,14 +38,6 @@ pub struct Arguments {
     /// The format of the log on standard error. ZLEDGER_LOG sets its level
     #[arg(long, value_enum, default_value = "text")]
     log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum LogFormat {
-    /// For reading
-    Text,
-    /// One object per line
-    Json,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -68,14 +67,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             zledger_server::format_directory(&config, DiskOrigin::Replaced)
         }
         None => {
-            install_logger(arguments.log_format);
-            let Err(error) = run_replica(&config) else { return Ok(()) };
+            install_logger(arguments.log_format)?;
+            let Err(error) = run_replica(&config) else {
+                flush_log();
+                return Ok(());
+            };
             match arguments.log_format {
-                LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+                LogFormat::Text => log_plain_line(&format!("error: {error:#}")),
                 LogFormat::Json => {
                     tracing::error!(error = format!("{error:#}"), "the replica stopped")
                 }
             }
+            flush_log();
             let is_disk_failure = error.is::<DiskFailure>();
             std::process::exit(if is_disk_failure { DISK_FAILURE_EXIT_CODE.into() } else { 1 })
         }
@@ -91,21 +94,10 @@ fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     }
 }
 
-fn install_logger(format: LogFormat) {
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
-        .with_writer(io::stderr)
-        // Reporting a failed write to the log would panic if that is on a full disk.
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
-}
-
 /// Runs the same command in place of this process, and returns only on failure. The call is on the
 /// main thread, which keeps the signal that a supervisor has requested for its own death.
 fn replace_process() -> io::Error {
+    flush_log();
     let mut arguments = std::env::args_os();
     // An upgrade may have removed the binary's path.
     let path = std::env::current_exe().ok().filter(|path| path.exists());
@@ -117,7 +109,14 @@ fn replace_process() -> io::Error {
 fn abort_on_panic() {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
-        report_panic(information);
+        let timer = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_REPORT_TIMEOUT);
+            std::process::abort();
+        });
+        if timer.is_ok() {
+            flush_log();
+            report_panic(information);
+        }
         std::process::abort();
     }));
 }
