@@ -42,7 +42,11 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/accounts", Some(opening.clone()), &["bank-1"]),
         ("/v1/accounts/batch", Some(json!({"items": [opening]})), &["bank-1"]),
         ("/v1/accounts/sg:1:1/freeze", Some(json!({})), &["bank-1", "operator"]),
-        ("/v1/accounts/sg:1:1/unfreeze", Some(json!({})), &["bank-1", "operator"]),
+        (
+            "/v1/accounts/sg:1:1/unfreeze",
+            Some(json!({"id": Uuid::new_v4()})),
+            &["bank-1", "operator"],
+        ),
         ("/v1/accounts/sg:1:1/close", Some(json!({})), &["bank-1", "operator"]),
         ("/v1/transfers", Some(transfer.clone()), &["bank-1"]),
         ("/v1/transfers/batch", Some(json!({"items": [transfer]})), &["bank-1"]),
