@@ -137,6 +137,32 @@ async fn pages_within_one_block_keep_their_filter_across_replicas_and_new_entrie
 }
 
 #[tokio::test]
+async fn truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    // All events are in one block, so only the sequence number distinguishes their cursors.
+    let requests: Vec<_> = (0..64).map(|_| build_transfer("sg:1:1", "sg:2:1", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    let client = cluster.get_client("bank-2");
+    let count_events = async |cursor: &str| {
+        let query = FeedQuery { cursor: Some(cursor.into()), ..FeedQuery::default() };
+        client.get_events("sg", &query).await.map(|page| page.events.len())
+    };
+    let events = read_feed(client, "sg", FeedQuery::default()).await;
+    for cursor in [&events[63].cursor, &events[64].cursor] {
+        for length in 2..cursor.len() {
+            let error = count_events(&cursor[..length]).await.unwrap_err();
+            assert!(error.has_code(ProblemCode::InvalidRequest), "{length} of {cursor}: {error}");
+        }
+    }
+    let (block, _) = events[64].cursor.rsplit_once('-').unwrap();
+    assert_eq!(count_events(&format!("{block}-65")).await.unwrap(), 0);
+    assert!(count_events(&format!("{block}-6")).await.unwrap_err().has_code(ProblemCode::NotFound));
+}
+
+#[tokio::test]
 async fn day_closes_during_an_outage_and_its_statement_never_changes() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     let (payer, payee) = ("sg:1:1", "fra:3:1");

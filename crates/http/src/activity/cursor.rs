@@ -1,8 +1,8 @@
 //! The text of cursors.
 //!
-//! A cursor has no secret and grants no access: the credential and the path select the data. Its
-//! checksum makes a damaged cursor, or one of another ledger, region or bank, an explicit error
-//! instead of a silent gap.
+//! A cursor has no secret and grants no access: the credential and the path select the data. One
+//! of another ledger, region or bank fails its checksum, and so does a damaged statement cursor. A
+//! feed cursor states its own length, and is compared with its event. So none is a silent gap.
 
 use std::fmt::Write;
 
@@ -12,7 +12,7 @@ use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, en
 use crate::error::{Error, Result};
 
 const CHECKSUM_SIZE: usize = 4;
-const MAX_FEED_CURSOR_LENGTH: usize = 63;
+const MAX_FEED_CURSOR_LENGTH: usize = 82;
 
 fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
     let hash = zledger_merkle::hash_leaf(&[&genesis.id().0, data].concat());
@@ -23,7 +23,7 @@ fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
 ///
 /// A region that is restored from a backup gives the sequence numbers of its lost events to new
 /// ones. The height and time of the event's block tell the two apart.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct FeedPosition {
     pub height: u64,
     pub time_ms: u64,
@@ -37,6 +37,10 @@ impl FeedPosition {
 }
 
 /// The cursors of one feed: its identity and a [`FeedPosition`], separated by hyphens.
+///
+/// The sequence number has a leading zero for each digit after its first, because a truncated number
+/// can be that of another event in the same block. Earlier releases read this form, and wrote the
+/// number without zeros.
 #[derive(Clone)]
 pub(crate) struct FeedCursors {
     prefix: String,
@@ -52,7 +56,8 @@ impl FeedCursors {
     pub fn encode(&self, FeedPosition { height, time_ms, sequence }: FeedPosition) -> String {
         // `format!` would grow its string several times, for every event.
         let mut text = String::with_capacity(MAX_FEED_CURSOR_LENGTH);
-        write!(text, "{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
+        let width = 2 * sequence.checked_ilog10().unwrap_or(0) as usize + 1;
+        write!(text, "{}{height:x}-{time_ms:x}-{sequence:0width$}", self.prefix)
             .expect("a string accepts every write");
         text
     }
@@ -70,10 +75,13 @@ impl FeedCursors {
                 time_ms: u64::from_str_radix(time_ms, 16).ok()?,
                 sequence: sequence.parse().ok()?,
             };
-            ((position.height == 0) == (position.sequence == 0)).then_some(position)
+            let digit_count = position.sequence.checked_ilog10().unwrap_or(0) as usize + 1;
+            let is_whole = sequence.len() < 2 * digit_count;
+            (is_whole && (position.height == 0) == (position.sequence == 0)).then_some(position)
         };
         parse_position().ok_or_else(|| {
-            let detail = "expected a cursor of this bank's feed in this region of this ledger";
+            let detail =
+                "expected a whole cursor of this bank's feed in this region of this ledger";
             Error::for_invalid_field("cursor", text, detail)
         })
     }

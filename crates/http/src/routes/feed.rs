@@ -84,7 +84,7 @@ pub(crate) async fn get_events<B: Backend>(
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(query.limit, is_paged, request_count)?;
     let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
-    check_position(&*service.backend, start).await?;
+    check_position(&service, bank, start).await?;
     let reader = FeedReader {
         service: service.clone(),
         bank,
@@ -112,22 +112,28 @@ pub(crate) async fn get_events<B: Backend>(
     Ok(attach_permit(response, permit).await)
 }
 
-/// Fails unless the chain has the block of `position`.
-async fn check_position(backend: &impl Backend, position: FeedPosition) -> Result<()> {
-    let FeedPosition { height, time_ms, sequence } = position;
+/// Fails unless the feed of `bank` has an event at `position`.
+async fn check_position<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    position: FeedPosition,
+) -> Result<()> {
+    let FeedPosition { height, sequence, .. } = position;
     if sequence == 0 {
         return Ok(());
     }
-    let proofs = match backend.prove_headers(vec![height], height).await {
+    let read = service.backend.read_feed(bank, sequence - 1, 1);
+    let entries = match service.read_queue.run_in_turn(read).await {
         Err(ServiceError::NotFound(_)) => Vec::new(),
-        result => result?,
+        result => result?.entries,
     };
-    if proofs.iter().any(|proof| proof.header.time_ms == time_ms) {
+    if entries.first().is_some_and(|entry| FeedPosition::new(entry, sequence) == position) {
         return Ok(());
     }
     let detail = format!(
         "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
-         restore from a backup; read the feed from its start, and compare it with your books"
+         restore from a backup, or the cursor is damaged; read the feed from its start, and \
+         compare it with your books"
     );
     Err(Error::new(ProblemCode::NotFound, detail))
 }
