@@ -107,15 +107,21 @@ impl<B: Backend> CredentialCheck<B> {
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
     }
 
+    /// Fails unless the credential may use a route that has `rule`.
+    pub async fn require_access(&self, rule: RouteRule) -> Result<()> {
+        if rule.may_be_unrecorded && !self.is_revoked() {
+            return Ok(());
+        }
+        self.require_active().await
+    }
+
     /// Runs `handler` for as long as the credential is valid.
     pub async fn run_handler(
         self,
-        RouteRule { may_be_unrecorded, may_write }: RouteRule,
+        rule @ RouteRule { may_be_unrecorded, may_write }: RouteRule,
         handler: impl Future<Output = Response>,
     ) -> Response {
-        if (!may_be_unrecorded || self.is_revoked())
-            && let Err(error) = self.require_active().await
-        {
+        if let Err(error) = self.require_access(rule).await {
             return error.into_response();
         }
         let (mut handler, was_active) = (pin!(handler), !may_be_unrecorded || self.is_active());
@@ -123,7 +129,8 @@ impl<B: Backend> CredentialCheck<B> {
             true => Poll::Ready(None),
             false => handler.as_mut().poll(context).map(Some),
         });
-        match response.await {
+        // The handler's last ReadIndex can have ended within its last poll.
+        match response.await.filter(|_| !self.has_become_invalid(was_active)) {
             Some(response) if response.body().size_hint().exact().is_some() => response,
             Some(response) => response.map(|body| Body::new(RevocableBody { body, check: self })),
             None => {

@@ -5,10 +5,11 @@ pub mod listing;
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use zledger_client::api::{OutcomeStatus, ProblemCode, TreeName, Uuid};
+use zledger_client::api::{OutcomeStatus, ProblemCode, ReceiptMode, TreeName, Uuid};
 use zledger_client::{Client, ClientConfig, Error, Method};
 use zledger_config::{ClusterFile, Credential};
 use zledger_testbed::Isolation;
@@ -196,6 +197,38 @@ async fn replica_that_missed_a_revocation_reveals_no_transfer_that_it_has() {
         operator.get_log_page("sg", height, height),
     );
     assert_eq!([proof.is_ok(), blocks.is_ok(), log.is_ok()], [false; 3]);
+}
+
+#[tokio::test]
+async fn replica_that_may_have_missed_a_revocation_serves_no_page_that_it_read_ahead() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 10_000).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let requests: Vec<_> = (0..4000).map(|_| build_transfer("sg:1:1", "sg:1:2", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let bank = cluster.pin_client("bank-1", &follower);
+    let read_two_pages = async |path| {
+        let (bank, mut cursor) = (bank.with_retries(true), String::new());
+        for _ in 0..2 {
+            let target = format!("{path}?cursor={cursor}");
+            let body = bank.send_raw_request("sg", Method::GET, &target, "").await.unwrap();
+            let page: serde_json::Value = serde_json::from_slice(&body).unwrap();
+            cursor = page["next_cursor"].as_str().unwrap().to_owned();
+        }
+        format!("{path}?cursor={cursor}")
+    };
+    let targets =
+        join_all(["/v1/events", "/v1/accounts/sg:1:1/statement"].map(read_two_pages)).await;
+    // The replica prepares the third pages meanwhile. If it is slower, they are refused anyway.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    cluster.controller.isolate(&follower, Isolation::Full).await.unwrap();
+    let reads = targets.iter().map(|target| bank.send_raw_request("sg", Method::GET, target, ""));
+    for result in join_all(reads).await {
+        let error = result.map(|body| body.len()).unwrap_err();
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
 }
 
 #[tokio::test]

@@ -26,10 +26,12 @@ use super::{Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role, get_default_sender},
+    admission::Share,
     decode::Query,
     error::{Error, Result},
+    guard::attach_permit,
     render::{convert_time, encode_base64},
-    service::TYPICAL_ITEM_BYTES,
+    service::{RESULT_BYTES, TYPICAL_ITEM_BYTES},
 };
 
 /// The report of each transaction, and the receipts that cover their records.
@@ -64,6 +66,15 @@ pub(crate) async fn send_message<B: Backend>(
     let (bank, item_count) = (get_default_sender(principal)?, body.len() / TYPICAL_ITEM_BYTES);
     let parse = move || parse_message(&body).map_err(describe_message_error);
     let Message { header: original, body } = service.run_job(item_count, parse).await?;
+    let transaction_count = match &body {
+        Ok(Body::Payments(payments)) => payments.len(),
+        Ok(Body::StatusQueries(queries)) => queries.len(),
+        Err(_) => 0,
+    };
+    // A pacs.002 also repeats each transaction's details.
+    let permit = service
+        .pools
+        .reserve_reply(Share::Role(principal), transaction_count * 2 * RESULT_BYTES)?;
     let answer = match body {
         Ok(Body::Payments(payments)) => {
             Ok(settle_payments(&service, credential, bank, payments).await?)
@@ -80,7 +91,7 @@ pub(crate) async fn send_message<B: Backend>(
         Ok(report.encode(ReportContext { id, time, genesis: &genesis, region }))
     };
     let reply = service.run_job(item_count, encode).await?;
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response())
+    Ok(attach_permit(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response(), permit).await)
 }
 
 fn describe_message_error(error: MessageError) -> Error {

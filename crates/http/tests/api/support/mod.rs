@@ -1,6 +1,7 @@
 //! Two regions of three API servers on loopback, with a cluster file and certificates.
 
 mod backend;
+mod raw_connection;
 
 use std::{
     collections::BTreeMap,
@@ -12,6 +13,7 @@ use std::{
 };
 
 use backend::{MemoryBackend, RegionState};
+pub use raw_connection::StalledConnection;
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use zledger_client::{Client, ClientConfig, api};
