@@ -9,7 +9,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{Request, Response, Uri, uri::Authority};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Body;
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
@@ -121,30 +121,29 @@ impl Connection {
         matches!(*self.get_or_start_attempt().borrow(), Some(Ok(_)))
     }
 
-    pub async fn wait_until_open(&self) -> Result<(), TransportError> {
-        self.get_sender().await.map(drop).map_err(TransportError::NotSent)
-    }
-
-    /// Sends `request` and reads the whole reply.
+    /// Sends `request` through `sender`, and returns once the reply's headers have arrived.
     pub async fn send_request(
         &self,
+        mut sender: Sender,
         request: Request<Full<Bytes>>,
-        on_send: impl FnOnce(),
-    ) -> Result<Response<Bytes>, TransportError> {
-        let mut sender = self.get_sender().await.map_err(TransportError::NotSent)?;
-        on_send();
-        let upload_seconds =
-            request.body().size_hint().lower() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-        let timeout = SLOW_STEP_TIMEOUT + Duration::from_secs_f64(upload_seconds);
-        let response = self.run_step(timeout, sender.try_send_request(request)).await?;
-        let response = response.map_err(|error| {
+    ) -> Result<Response<Incoming>, TransportError> {
+        let timeout =
+            SLOW_STEP_TIMEOUT + compute_slow_upload_duration(request.body().size_hint().lower());
+        self.run_step(timeout, sender.try_send_request(request)).await?.map_err(|error| {
             let cause = format_error_chain(error.error());
             match error.message() {
                 Some(_) => TransportError::NotSent(cause),
                 None => TransportError::NoReply(cause),
             }
-        })?;
-        let (parts, body) = response.into_parts();
+        })
+    }
+
+    /// Reads the body of a `response` from [`Self::send_request`].
+    pub async fn read_reply(
+        &self,
+        response: Result<Response<Incoming>, TransportError>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let (parts, body) = response?.into_parts();
         let (mut body, mut chunks) = (Limited::new(body, MAX_REPLY_BYTES), Vec::new());
         while let Some(frame) = self.run_step(SLOW_STEP_TIMEOUT, body.frame()).await? {
             let frame =
@@ -170,13 +169,15 @@ impl Connection {
         })
     }
 
-    async fn get_sender(&self) -> Result<Sender, String> {
+    /// Waits until the connection is open.
+    pub async fn get_sender(&self) -> Result<Sender, TransportError> {
         let mut attempt = self.get_or_start_attempt();
-        match attempt.wait_for(Option::is_some).await.as_deref() {
-            Ok(Some(Ok(sender))) => Ok(sender.clone()),
-            Ok(Some(Err(error))) => Err(format!("cannot connect: {error}")),
-            Ok(None) | Err(_) => Err("cannot connect: the runtime shut down".into()),
-        }
+        let cause = match attempt.wait_for(Option::is_some).await.as_deref() {
+            Ok(Some(Ok(sender))) => return Ok(sender.clone()),
+            Ok(Some(Err(error))) => error.to_string(),
+            Ok(None) | Err(_) => "the runtime shut down".into(),
+        };
+        Err(TransportError::NotSent(format!("cannot connect: {cause}")))
     }
 
     fn get_or_start_attempt(&self) -> watch::Receiver<Option<ConnectResult>> {
@@ -197,6 +198,11 @@ impl Connection {
         });
         latest.insert(attempt).clone()
     }
+}
+
+/// Returns the time that the slowest supported link needs for `byte_count` bytes.
+pub(crate) fn compute_slow_upload_duration(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 
 fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {

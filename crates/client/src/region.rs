@@ -85,6 +85,13 @@ impl Region {
         let _ = self.preferred_index.compare_exchange(failed_index, next_index, Relaxed, Relaxed);
     }
 
+    /// Prefers the replica at `index`, which replied in place of the one at `skipped_index`.
+    pub fn report_reply(&self, index: usize, skipped_index: usize) {
+        if index != skipped_index {
+            let _ = self.preferred_index.compare_exchange(skipped_index, index, Relaxed, Relaxed);
+        }
+    }
+
     /// Prefers the leader once a connection to it is open. Until then the current replica forwards
     /// requests, so a leader that is dead, or unreachable from this client, delays none of them.
     pub fn report_leader(&self, leader_url: &[u8], lane: Lane) {

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use zledger_client::api::OutcomeStatus::Settled;
-use zledger_client::api::{ProblemCode, TransferRequest};
-use zledger_client::{Client, Error};
+use zledger_client::api::{ProblemCode, ReceiptMode, TransferRequest};
+use zledger_client::{Client, ClientConfig, Error};
+use zledger_config::ClusterFile;
 use zledger_testbed::{Isolation, ReplicaName};
 
-use crate::support::{TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value};
+use crate::support::{
+    TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+};
 
 /// Long enough for a leader that hears nothing to replicate a write before it steps down.
 const ELECTION_TIMEOUT_MS: u64 = 1500;
@@ -47,6 +50,38 @@ async fn region_without_a_majority_answers_503_and_resumes_with_one() {
     assert_outcome(&cluster.send_transfer(&request).await, Settled, None);
     assert_eq!(cluster.get_balances("sg:1:1").await, (70, 0));
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn new_client_gets_past_an_isolated_or_paused_minority() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 7, |options| options.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 2000).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let file = ClusterFile::load(&cluster.get_directory().join(ClusterFile::FILE_NAME)).unwrap();
+    let config = ClientConfig::from_cluster_file(&file, "bank-1").unwrap();
+    // A new client starts at replica 0. Its timeout is too short for three failures in sequence,
+    // so no repetition passes by chance.
+    let create_client = || Client::new(&config).unwrap().with_timeout(Duration::from_secs(6));
+    let batch: Vec<_> = (0..2000).map(|_| build_transfer("sg:1:1", "sg:1:2", 1)).collect();
+    let is_served = async || {
+        create_client().send_transfers(&batch, ReceiptMode::Shared).await.is_ok()
+            && create_client().get_account(&"sg:1:1".into()).await.is_ok()
+    };
+    let minority = &cluster.topology.list_replicas()[..3];
+    for replica in minority {
+        cluster.controller.isolate(replica, Isolation::Full).await.unwrap();
+    }
+    wait_until("the isolated replicas are passed", &is_served).await;
+    for replica in minority {
+        cluster.controller.pause(replica).await.unwrap();
+    }
+    wait_until("the paused replicas are passed", &is_served).await;
+    for replica in minority {
+        cluster.controller.resume(replica).await.unwrap();
+        cluster.controller.rejoin(replica).await.unwrap();
+    }
+    assert_eq!(cluster.get_balances("sg:1:2").await, (2000, 0));
 }
 
 #[tokio::test]

@@ -115,3 +115,13 @@ async fn client_waits_for_retry_after() {
     assert!(start_time.elapsed() >= Duration::from_secs(1));
     assert_eq!(cluster.lock_state("sg").submissions, [0, 0]);
 }
+
+#[tokio::test]
+async fn invalid_request_does_not_resolve_an_unknown_outcome() {
+    let cluster = Cluster::start();
+    let failures = [ServiceError::UnknownOutcome, ServiceError::Unsupported];
+    cluster.lock_state("sg").failures.extend(failures.map(|failure| failure("cause".into())));
+    let client = cluster.create_client("bank-1");
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+}
