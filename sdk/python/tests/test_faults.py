@@ -1,5 +1,6 @@
 """Retries, timeouts and unknown outcomes while replicas fail."""
 
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -100,3 +101,21 @@ def test_receipts_are_verified_across_a_key_rotation(cluster: LocalCluster, tmp_
     ]
     verdict = run_zledger("audit", "verify-receipt", receipt_path, *map(str, trust_options))
     assert "verified results: 2;" in verdict
+
+
+def test_keys_that_another_region_reports_are_saved(cluster: LocalCluster, tmp_path: Path) -> None:
+    receipt_path = tmp_path / "receipts.jsonl"
+    bank = cluster.create_client("bank-3", receipt_path)
+
+    def list_sets(region: str) -> set[str]:
+        output = run_zledger("admin", "--cluster", cluster.directory, "members", region, "--json")
+        return set(json.loads(output)["sets"])
+
+    bank.open_account("fra:3:900001", "EUR")
+    run_zledger("admin", "--cluster", cluster.directory, "rotate-key", "fra", "--timeout=60")
+    wait_until("sg knows the sets of fra", lambda: list_sets("sg") >= list_sets("fra"))
+    bank.open_account("sg:3:900001", "EUR")
+    bank.open_account("fra:3:900002", "EUR")
+    trust_root = cluster.directory / "trust-root.json"
+    verdict = run_zledger("audit", "verify-receipt", receipt_path, "--trust-root", trust_root)
+    assert "verified results: 3;" in verdict

@@ -96,3 +96,22 @@ def test_receipt_file_drops_a_line_that_a_crash_tore(tmp_path: Path) -> None:
     path.write_bytes(b'{"a":1}\n{"b"')
     ReceiptFile(path).append_reply(b'{"c":3}\n')
     assert path.read_bytes() == b'{"a":1}\n{"c":3}\n'
+
+
+def test_receipt_file_keeps_a_whole_reply_without_a_newline(tmp_path: Path) -> None:
+    path = tmp_path / "receipts.jsonl"
+    for contents in (b'{"a":1}', b'{"a":1}\n{"b":2}', b'{\n  "a": 1\n}'):
+        path.write_bytes(contents)
+        ReceiptFile(path).append_reply(b'{"c":3}')
+        assert path.read_bytes() == contents + b'\n{"c":3}\n'
+
+
+def test_archived_receipt_file_is_created_again_with_its_member_sets(tmp_path: Path) -> None:
+    path, sets_path = tmp_path / "receipts", tmp_path / "receipts.member-sets-sg-1.json"
+    file = ReceiptFile(path)
+    file.save_member_sets("sg", 1, b'{"number":1,"sets":["a"]}')
+    path.unlink()
+    sets_path.unlink()
+    file.append_reply(b"{}")
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"{}\n", 0o600)
+    assert json.loads(sets_path.read_bytes())["sets"] == ["a"]

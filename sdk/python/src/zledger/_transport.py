@@ -1,8 +1,11 @@
 """One call: attempts of the same bytes against a region's replicas until a reply is final."""
 
+import queue
 import random
+import threading
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -21,8 +24,12 @@ MIN_UPLOAD_BYTES_PER_SECOND = 32_000
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.5
 DEFAULT_RETRY_AFTER_SECONDS = 1
-# After these replies, an earlier attempt with an unknown outcome may still have passed.
-TIME_DEPENDENT_CODES = ("overloaded", "forbidden", "channel_stopped")
+# After a failure that took this long, a probe of the other replicas selects the next one. Trying
+# them in sequence could spend the whole timeout on a minority.
+SLOW_FAILURE_SECONDS = 1.0
+# A linearizable read for every role. A replica without a majority refuses it after 3 s.
+PROBE_PATH = "/v1/member-sets"
+PROBE_TIMEOUT_SECONDS = 4.0
 NO_EFFECT_CODES = ("unavailable", "request_timeout")
 
 
@@ -84,7 +91,7 @@ class Transport:
 class _Attempts:
     def __init__(self, http: httpx.Client, region: _Region, call: Call, timeout: float) -> None:
         self._http, self._region, self._call, self._timeout = http, region, call, timeout
-        self._start_time = time.monotonic()
+        self._start_time = self._attempt_time = time.monotonic()
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
         self._is_sent = False
         self._may_have_applied = False
@@ -92,6 +99,7 @@ class _Attempts:
 
     def run_until_final(self) -> bytes:
         while self._get_remaining_seconds() > 0:
+            self._attempt_time = time.monotonic()
             result = self._run_attempt(self._region.preferred_index)
             if isinstance(result, bytes):
                 return result
@@ -129,19 +137,49 @@ class _Attempts:
             if delay < self._get_remaining_seconds():
                 self._last_failure = str(problem)
                 return delay
-        if problem.code in TIME_DEPENDENT_CODES:
-            raise self._select_error(RefusedError(problem))
-        if problem.status >= HTTPStatus.INTERNAL_SERVER_ERROR and self._call.is_write:
+        is_server_error = problem.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+        if is_server_error and self._call.is_write and problem.code != "channel_stopped":
             return self._record_failure(index, str(problem), may_have_applied=True)
-        raise RefusedError(problem)
+        # A refusal describes only its own attempt. Only a conflict shows that none can apply.
+        if problem.code == "id_conflict":
+            raise RefusedError(problem)
+        raise self._select_error(RefusedError(problem))
 
     def _record_failure(self, index: int, cause: str, *, may_have_applied: bool) -> float:
         """Back off in proportion to the time spent, so that retries add little to an outage."""
         self._region.report_failure(index)
         self._may_have_applied |= may_have_applied
         self._last_failure = f"{self._region.urls[index]}: {cause}"
+        if time.monotonic() - self._attempt_time >= SLOW_FAILURE_SECONDS:
+            self._probe_other_replicas(index)
         backoff = (time.monotonic() - self._start_time) / 8
         return min(max(backoff, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
+
+    def _probe_other_replicas(self, failed_index: int) -> None:
+        """Prefer the first replica that serves a read, or else one that replies at all."""
+        indexes = [index for index in range(len(self._region.urls)) if index != failed_index]
+        timeout = min(PROBE_TIMEOUT_SECONDS, self._get_remaining_seconds())
+        if len(indexes) <= 1 or timeout <= 0:
+            return
+        replies: queue.SimpleQueue[tuple[int, httpx.Response | None]] = queue.SimpleQueue()
+
+        def send_probe(index: int) -> None:
+            response = None
+            # A probe can outlive the call, and then fails in any way if the client is closed.
+            with suppress(Exception):
+                response = self._http.get(self._region.urls[index] + PROBE_PATH, timeout=timeout)
+            replies.put((index, response))
+
+        deadline = time.monotonic() + timeout
+        for index in indexes:
+            threading.Thread(target=send_probe, args=(index,), daemon=True).start()
+        with suppress(queue.Empty):
+            for _ in indexes:
+                index, response = replies.get(timeout=max(0, deadline - time.monotonic()))
+                if response is not None:
+                    self._region.preferred_index = index
+                    if not response.is_server_error:
+                        return
 
     def _select_error(self, definite_error: ZledgerError) -> ZledgerError:
         if self._call.is_write and self._may_have_applied:
