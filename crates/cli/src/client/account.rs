@@ -137,7 +137,13 @@ async fn show_account(options: &Options, arguments: ShowArguments) -> Result<()>
     let state_directory = Some(options.get_state_directory(state_directory));
     let config = ClientConfig { state_directory, ..options.open_owner_session(&id)?.config };
     let region = region.as_deref().unwrap_or(id.get_region());
-    let account = Client::new(&config)?.get_account_via(region, &id).await?;
+    let result = Client::new(&config)?.get_account_via(region, &id).await;
+    // That an account is absent at a checkpoint is the answer of a remote read too.
+    let problem = result.as_ref().err().and_then(|error| error.get_problem());
+    if let Some(problem) = problem.filter(|it| options.json && it.checkpoint.is_some()) {
+        print_document(true, problem, "")?;
+    }
+    let account = result?;
     let fields = [
         ("id", Some(account.id.to_string())),
         ("status", Some(account.status.to_string())),
