@@ -7,12 +7,17 @@ pub mod accounts;
 mod amount;
 mod derived_ids;
 mod earlier_debits;
+mod label_spellings;
 mod labels;
+mod markers;
 mod receipts;
 mod report;
+mod reservations;
 mod sender;
+mod similar_rows;
 mod table;
 pub mod transfers;
+mod unlabeled;
 
 use std::path::PathBuf;
 

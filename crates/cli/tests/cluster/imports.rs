@@ -1,12 +1,14 @@
 //! `account import` and `transfer import`, on files as spreadsheets save them.
 
+mod concurrency;
+mod earlier_releases;
+
 use std::process::{Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use zledger_client::api::AccountId;
 
-use crate::compatibility::start_set;
 use crate::support::{BINARY, TestCluster, assert_failure, wait_until};
 
 const HEADER: &str = "debit_account,credit_account,amount,currency,reference\n";
@@ -100,6 +102,8 @@ async fn ambiguous_file_is_named_and_sends_nothing() {
         ("sg:1:1,xx:2:1,5,JPY,", "credit_account = \"xx:2:1\""),
         ("sg:1:1,sg:9:1,5,JPY,", "line 3: credit_account = \"sg:9:1\": the ledger has no such"),
         ("sg:1:1,sg:2:1,1.00,JPY,", "identical to line 2"),
+        ("sg:1:1,sg:2:1,\"12\"50,JPY,", "line 3: text follows the closing quotation mark"),
+        ("sg:1:1,sg:2:1,12,JPY,\"Invoi", "line 3: a quotation mark is unclosed"),
         ("Total,,1,,", "debit_account = \"Total\""),
     ] {
         let csv = format!("{HEADER}sg:1:1,sg:2:1,1,JPY,\n{row}\n");
@@ -161,6 +165,9 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
         ("amount,note", "3, 400.75"),
         ("amount,reference,note", "3,400,000.75"),
         ("reference,amount", "3,400.75"),
+        ("amount,reference", "3,400.75 S$"),
+        ("amount,reference", "34,75 kr"),
+        ("reference,amount", "\u{20ac}3,400.75"),
     ] {
         assert_failure(&import(columns, cells, &[]), "line 2: the amount is ambiguous");
     }
@@ -215,6 +222,7 @@ async fn changed_row_under_a_used_label_is_paid_only_on_request() {
     assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
 
     let extended = format!("{kept}{original}sg:1:1,sg:2:1,100,JPY,c,\n");
+    assert_failure(&import(&extended, &["--label=Wages", "--allow-new-rows"]), "another spelling");
     assert!(import(&extended, &["--label=wages", "--allow-new-rows"]).status.success());
     assert!(import(&extended, &["--label=wages"]).status.success());
     assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0));
@@ -299,30 +307,6 @@ async fn label_needs_an_answer_from_every_region_that_is_not_skipped() {
 }
 
 #[tokio::test]
-async fn label_that_was_used_without_a_marker_is_found() {
-    let cluster = start_set("0.1.0", |_| ()).await;
-    for (account, balance) in [("sg:1:71", 100), ("sg:1:72", 100), ("sg:2:71", 0)] {
-        cluster.open_account(account, balance).await;
-    }
-    let rows = "sg:1:71,sg:2:71,1,JPY,a,2999-01-01T00:00Z\nsg:1:71,sg:2:71,10,JPY,b,\n";
-    // Release 0.1.0 sent the same ids, and nothing else. Here it stops after the first row.
-    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
-    let id = list_members(&output, "id")[0].as_str().unwrap().to_owned();
-    let send = "transfer send sg:1:71 sg:2:71 1 JPY --reference a --deadline 2999-01-01T00:00Z";
-    cluster.run_text(&format!("{send} --id {id}")).await;
-
-    for rows in [rows, &rows.replace("2999", "2998"), &rows.replace("sg:1:71", "sg:1:72")] {
-        assert_failure(
-            &run_import_on_new_machine(&cluster, rows, &["--label=old"]),
-            "was used before",
-        );
-    }
-    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--allow-new-rows"]);
-    assert!(output.status.success(), "{output:?}");
-    assert_eq!(cluster.get_balances("sg:2:71").await, (11, 0));
-}
-
-#[tokio::test]
 async fn one_of_several_concurrent_files_under_a_label_is_paid() {
     let cluster = start_funded_cluster().await;
     let files =
@@ -363,4 +347,75 @@ async fn assert_killed_import_finishes(options: &[&str]) {
     assert_eq!(String::from_utf8_lossy(&output.stderr), format!("Rows: {ROW_COUNT} settled\n"));
     assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn row_that_lost_letters_or_its_id_is_not_paid_again() {
+    let cluster = start_funded_cluster().await;
+    let import = |reference: &str, options: &[&str]| {
+        run_import_on_new_machine(&cluster, &format!("sg:1:1,sg:2:1,1,JPY,{reference},"), options)
+    };
+    for (original, saved) in [("Wa\u{142}\u{119}sa", "Wa??sa"), ("Stra\u{df}e 5", "STRASSE 5")] {
+        assert!(import(original, &[]).status.success());
+        for options in [&[][..], &["--resume"]] {
+            assert_failure(&import(saved, options), "line 2 equals transfer");
+        }
+    }
+    let csv = format!("id,{HEADER}0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a,sg:1:1,sg:2:1,1,JPY,fee");
+    assert!(run_import(&cluster, "transfer", csv, &[]).status.success());
+    assert_failure(&import("fee", &[]), "line 2 equals transfer 0c9f6d1e");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3, 0));
+}
+
+#[tokio::test]
+async fn import_finishes_although_nothing_reads_its_output() {
+    let cluster = start_funded_cluster().await;
+    let file = create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,"));
+    let arguments = ["transfer", "import", file.path().to_str().unwrap()];
+    // The second import is refused.
+    for expected_code in [0, 1] {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = cluster.build_command(&arguments);
+        let status = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).status().unwrap();
+        assert_eq!(status.code(), Some(expected_code));
+    }
+}
+
+#[tokio::test]
+async fn results_replace_neither_the_receipts_nor_the_input() {
+    let cluster = start_funded_cluster().await;
+    let directory = cluster.get_directory();
+    let rows = format!("{HEADER}sg:1:1,sg:2:1,1,JPY,");
+    for (name, contents) in [("rows.csv", &*rows), ("receipts.jsonl", "[1]\n")] {
+        let (path, link_name) = (directory.join(name), format!("link-{name}"));
+        std::fs::write(&path, contents).unwrap();
+        std::fs::hard_link(&path, directory.join(&link_name)).unwrap();
+        for results in [name, &link_name] {
+            let outputs = format!("--receipts receipts.jsonl --results {results}");
+            let error = cluster.run_failing(&format!("transfer import rows.csv {outputs}")).await;
+            assert!(error.contains("are the same file"), "{error}");
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), contents);
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn dry_run_refuses_an_expired_deadline() {
+    let cluster = start_funded_cluster().await;
+    let rows = "sg:1:1,sg:2:1,1,JPY,,2999-01-01T00:00Z\nsg:1:1,sg:2:1,2,JPY,,2001-01-01T00:00Z";
+    let output = run_import_on_new_machine(&cluster, rows, &["--dry-run", "--json"]);
+    assert_eq!(list_members(&output, "status"), json!(["valid", "expired"]));
+    assert_failure(&output, "the deadline on line 3 has expired");
+}
+
+#[tokio::test]
+async fn marker_waits_at_a_rate_limit_for_longer_than_the_timeout() {
+    let cluster = start_funded_cluster().await;
+    cluster.run_text("admin limits set --bank 1 --writes-per-second 100 --write-burst 100").await;
+    let rows: String = (0..1300).map(|it| format!("sg:1:1,sg:2:1,1,JPY,{it},\n")).collect();
+    assert!(run_import_on_new_machine(&cluster, &rows, &[]).status.success());
+    let file = create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,"));
+    let path = file.path().display();
+    cluster.run_text(&format!("transfer import {path} --label a --timeout 10")).await;
 }

@@ -13,7 +13,7 @@ use zledger_types::Genesis;
 use super::{
     FileArguments, Item, Options, Rows, load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
-    sender::Sender,
+    sender::{RowResult, Sender},
     table::{Column, Table},
 };
 
@@ -34,7 +34,11 @@ pub(in crate::client) async fn run(options: &Options, Arguments { file }: Argume
     })?;
     let sender = Sender::new(options, &rows)?;
     let reporter = Reporter::open(&file, options.json)?;
-    let results = sender.send_rows(&file).await?;
+    let results = if file.dry_run {
+        vec![RowResult::Valid; rows.items.len()]
+    } else {
+        sender.send_rows(&[], reporter.get_receipt_file()).await?
+    };
     reporter.write_results(&rows, &results)?;
     check_results(&rows.lines, &results)
 }

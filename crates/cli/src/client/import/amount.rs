@@ -107,12 +107,15 @@ pub fn parse_amount(
 }
 
 /// Returns whether `text` is a number under either convention. After a decimal comma, it has no more
-/// decimals than `currency`, so that `100,4711` is an amount and an invoice number. A currency's
-/// code or symbol can follow, and the first group of thousands can be too long.
+/// decimals than `currency`, so that `100,4711` is an amount and an invoice number. A currency can
+/// precede or follow it, and the first group of thousands can be too long.
 pub fn is_amount(text: &str, currency: Currency) -> bool {
-    let text = text.to_ascii_uppercase();
-    let text = text.trim_end_matches(currency.code());
-    let text = text.trim_end_matches(|it: char| !it.is_alphanumeric());
+    let is_not_digit = |it: char| !it.is_ascii_digit();
+    let (prefix, rest) = text.split_at(text.len() - text.trim_start_matches(is_not_digit).len());
+    let (text, suffix) = rest.split_at(rest.trim_end_matches(is_not_digit).len());
+    if !can_precede_amount(prefix, currency) {
+        return false;
+    }
     let has_last_group = text.rsplit_once(',').and_then(|(_, last)| last.split_once('.'));
     if has_last_group.is_some_and(|(group, fraction)| {
         group.len() == 3 && is_digits(group) && is_digits(fraction)
@@ -123,8 +126,32 @@ pub fn is_amount(text: &str, currency: Currency) -> bool {
     let has_valid_fraction = |(_, fraction): (&str, &str)| {
         fraction.trim_end_matches('0').len() <= currency.decimal_count() as usize
     };
-    DecimalSeparator::Point.split_number(text).is_some()
-        || DecimalSeparator::Comma.split_number(text).is_some_and(has_valid_fraction)
+    can_follow_amount(suffix, currency)
+        && (DecimalSeparator::Point.split_number(text).is_some()
+            || DecimalSeparator::Comma.split_number(text).is_some_and(has_valid_fraction))
+}
+
+/// Accepts a sign, a symbol such as `S$`, the currency's code, and an abbreviation of its name such
+/// as `kr`, whose initial ends the code. Other text is a reference, as in `Invoice 7,100.00`.
+fn can_precede_amount(prefix: &str, currency: Currency) -> bool {
+    let is_symbol = |it: char| it == '$' || !(it.is_ascii() || it.is_alphanumeric());
+    let (word, code) =
+        (prefix.trim_matches(['-', '+', '(']).trim().to_uppercase(), currency.code());
+    let letter_count = word.chars().filter(|it| it.is_alphabetic()).count();
+    word.is_empty()
+        || word == code
+        || (letter_count <= code.len() && word.contains(is_symbol))
+        || (letter_count < code.len() && code != "EUR" && word.starts_with(&code[2..]))
+}
+
+/// Currencies have too many symbols and names for a list. So only a phrase such as `High Street` is
+/// taken for a reference: its first word is longer than a code, and none has the currency's initial.
+fn can_follow_amount(suffix: &str, currency: Currency) -> bool {
+    let (suffix, code) = (suffix.to_uppercase(), currency.code());
+    let words: Vec<_> = suffix.split_whitespace().collect();
+    words.len() <= 1
+        || words[0].chars().filter(|it| it.is_alphabetic()).count() <= code.len()
+        || words.iter().any(|word| word.starts_with(code) || word.starts_with(&code[2..]))
 }
 
 /// Refuses text such as `1.23457E+15`, which a spreadsheet writes in place of a long number.
@@ -194,6 +221,28 @@ mod tests {
             assert!(parse(text, "EUR", None).unwrap_err().contains("scientific"), "{text}");
         }
         assert!(parse("12,50", "EUR", Some(Point)).is_err());
+    }
+
+    #[test]
+    fn amount_is_recognized_with_any_currency_symbol() {
+        let currency = "SEK".parse().unwrap();
+        for text in [
+            "12,50 kr",
+            "12,50zł",
+            "1,250 kronor",
+            "12,50 svenska kronor",
+            "kr. 12,50",
+            "US$1,250",
+            "SEK 1,250.50",
+            "-1,250.50",
+        ] {
+            assert!(is_amount(text, currency), "{text}");
+        }
+        for text in
+            ["3,12 High Street", "3,12/2027", "Invoice 7,100.00", "INV-7,100.00", "sg:1:7,100"]
+        {
+            assert!(!is_amount(text, currency), "{text}");
+        }
     }
 
     #[test]

@@ -10,20 +10,22 @@
 use std::{
     cell::LazyCell,
     collections::{HashMap, HashSet},
-    fs,
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use sha2::{Digest, Sha256};
-use unicode_normalization::UnicodeNormalization;
-use zledger_client::api::{AccountId, TransferRequest, Uuid};
+use zledger_client::api::{TransferRequest, Uuid};
 
 use super::{
     Rows,
     earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
     sender::{Lane, Sender},
+    similar_rows::SimilarRows,
 };
 
 /// Changing what is hashed would make a repeated import pay again.
@@ -91,35 +93,32 @@ pub fn check_rows_are_new(rows: &Rows<TransferRequest>, indexes: &[usize]) -> Re
     )
 }
 
-/// Fails if a row that is not recorded differs from an earlier import's only in its deadline or in
-/// the spelling of its reference, as after the file was saved or generated again.
+/// Fails if a row that is not recorded differs from an earlier transfer only in its id, its deadline
+/// or the spelling of its reference, as after the file was saved or generated again.
 pub async fn check_rows_are_unchanged(
     sender: &Sender<'_, TransferRequest>,
     rows: &Rows<TransferRequest>,
     recorded_indexes: &[usize],
     search: &SearchArguments,
+    is_resumed: bool,
 ) -> Result<()> {
     if recorded_indexes.len() == rows.items.len() {
         return Ok(());
     }
     let recorded_ids: HashSet<_> = recorded_indexes.iter().map(|&it| rows.items[it].id).collect();
-    // Most searches find no debit with a derived id, and so need no map.
-    let new_lines = LazyCell::new(|| {
-        let pairs = rows.items.iter().zip(&rows.lines).rev();
-        let pairs = pairs.filter(|(it, _)| !recorded_ids.contains(&it.id)).map(|(it, &line)| {
-            let parties = [&it.debit_account, &it.credit_account];
-            (compute_fingerprint(parties, &it.amount, it.reference.as_deref()), line)
-        });
-        pairs.collect::<HashMap<_, _>>()
+    let new_rows = LazyCell::new(|| {
+        let indexes =
+            (0..rows.items.len()).filter(|&it| !recorded_ids.contains(&rows.items[it].id));
+        SimilarRows::new(&rows.items, indexes, is_resumed)
     });
+    // A batch of an earlier run can arrive during the search.
+    let file_ids: HashSet<_> = rows.items.iter().map(|row| row.id).collect();
     let find_changed = async |_: &Lane, debits: &[Debit]| {
-        Ok(debits.iter().filter(|it| !recorded_ids.contains(&it.id)).find_map(|it| {
-            let parties = [&it.payer, &it.payee];
-            let fingerprint = compute_fingerprint(parties, &it.amount, it.reference.as_deref());
-            Some((*new_lines.get(&fingerprint)?, it.id, it.time))
-        }))
+        let mut debits = debits.iter().filter(|it| !file_ids.contains(&it.id));
+        Ok(debits.find_map(|it| Some((rows.lines[new_rows.find_row(it)?], it.id, it.time))))
     };
-    let found = search_debits(sender, &rows.items, search, SearchScope::Payers, find_changed).await;
+    let lanes = sender.list_lanes().iter();
+    let found = search_debits(lanes, &rows.items, search, SearchScope::Payers, find_changed).await;
     let Some((line, id, time)) = found.context("nothing was sent")? else { return Ok(()) };
     bail!(
         "line {line} equals transfer {id} of {time}, except perhaps for its deadline or the \
@@ -128,43 +127,63 @@ pub async fn check_rows_are_unchanged(
     )
 }
 
-/// Ignores the reference's case, accents, white space, punctuation and leading zeros.
-fn compute_fingerprint(parties: [&AccountId; 2], amount: &str, reference: Option<&str>) -> Uuid {
-    let letters = reference.unwrap_or("").nfkd().filter(|character| character.is_alphanumeric());
-    let text: String = letters.flat_map(char::to_lowercase).skip_while(|&it| it == '0').collect();
-    let digest = Sha256::digest([parties[0], parties[1], amount, &text].join(" "));
-    Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
-}
-
 /// A file that exists from the start of an import until each of its rows has a definite result.
-/// Losing it costs only a question.
-pub struct UnfinishedMarker(PathBuf);
+/// It has the `run_id`, and is locked while the import runs. Losing it costs only a question.
+pub struct UnfinishedMarker {
+    path: PathBuf,
+    locked_file: Option<File>,
+    /// Identifies the runs of this import in the ledger.
+    pub run_id: u64,
+    /// Whether a recent run left the file, and has ended.
+    pub is_continued: bool,
+}
 
 impl UnfinishedMarker {
     pub fn locate(directory: &Path, transfers: &[TransferRequest]) -> Self {
         let sum = transfers.iter().fold(0_u128, |sum, it| sum.wrapping_add(it.id.as_u128()));
-        Self(directory.join(format!("{sum:032x}.unfinished-import")))
+        let path = directory.join(format!("{sum:032x}.unfinished-import"));
+        let is_recent = |metadata: fs::Metadata| {
+            let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
+            // A run that finishes removes the file before it unlocks it.
+            metadata.nlink() > 0 && age.is_some_and(|age| age < MARKER_LIFETIME)
+        };
+        let locked_file = (File::options().read(true).write(true).open(&path).ok())
+            .filter(|file| file.try_lock().is_ok() && file.metadata().is_ok_and(is_recent));
+        let run_id = locked_file.as_ref().and_then(|it| io::read_to_string(it).ok()?.parse().ok());
+        let (run_id, is_continued) = (run_id.unwrap_or_else(rand::random), locked_file.is_some());
+        Self { path, locked_file, run_id, is_continued }
     }
 
-    pub fn is_recent(&self) -> bool {
-        let modified_time = fs::metadata(&self.0).and_then(|metadata| metadata.modified());
-        modified_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < MARKER_LIFETIME))
-    }
-
-    pub fn create(&self) -> Result<()> {
-        let directory = self.0.parent().expect("the path was joined");
-        (fs::create_dir_all(directory).and_then(|()| fs::write(&self.0, ""))).with_context(|| {
-            format!("cannot write {}; pass another --state-directory", self.0.display())
-        })
+    pub fn create(&mut self) -> Result<()> {
+        match self.write_run_id() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                bail!("another process is importing the same rows; nothing was sent")
+            }
+            result => result.with_context(|| {
+                format!("cannot write {}; pass another --state-directory", self.path.display())
+            }),
+        }
     }
 
     pub fn remove(self) -> Result<()> {
-        match fs::remove_file(&self.0) {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                Err(error).with_context(|| format!("cannot remove {}", self.0.display()))
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(error).with_context(|| format!("cannot remove {}", self.path.display()))
             }
             _ => Ok(()),
         }
+    }
+
+    fn write_run_id(&mut self) -> io::Result<()> {
+        fs::create_dir_all(self.path.parent().expect("the path was joined"))?;
+        let mut file = File::options().create(true).append(true).open(&self.path)?;
+        if self.locked_file.is_none() {
+            file.try_lock()?;
+            self.locked_file = Some(file.try_clone()?);
+        }
+        file.set_len(0)?;
+        file.write_all(self.run_id.to_string().as_bytes())?;
+        file.sync_data()
     }
 }
 
@@ -192,12 +211,16 @@ mod tests {
     #[test]
     fn marker_expires() {
         let directory = tempfile::tempdir().unwrap();
-        let marker = UnfinishedMarker::locate(directory.path(), &[]);
-        assert!(!marker.is_recent());
+        let locate = || UnfinishedMarker::locate(directory.path(), &[]);
+        let mut marker = locate();
+        assert!(!marker.is_continued);
         marker.create().unwrap();
-        assert!(marker.is_recent());
+        assert!(!locate().is_continued && locate().create().is_err());
+        marker.locked_file = None;
+        assert!(locate().is_continued);
+        assert_eq!(locate().run_id, marker.run_id);
         let old_time = std::time::SystemTime::now() - MARKER_LIFETIME;
-        fs::File::open(&marker.0).unwrap().set_modified(old_time).unwrap();
-        assert!(!marker.is_recent());
+        File::open(&marker.path).unwrap().set_modified(old_time).unwrap();
+        assert!(!locate().is_continued);
     }
 }

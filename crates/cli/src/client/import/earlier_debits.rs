@@ -17,13 +17,11 @@ use zledger_client::{
     },
 };
 
-use super::sender::{Lane, Sender};
+use super::sender::Lane;
 
 /// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
 const CONCURRENT_STATEMENT_COUNT: usize = 8;
-/// The UUID version of derived ids.
-const DERIVED_ID_VERSION: usize = 8;
 
 #[derive(Args)]
 pub struct SearchArguments {
@@ -46,7 +44,7 @@ pub enum SearchScope {
     Banks,
 }
 
-/// A transfer with a derived id that was settled or held.
+/// A transfer that was settled or held.
 pub struct Debit {
     pub id: Uuid,
     pub time: Timestamp,
@@ -58,7 +56,7 @@ pub struct Debit {
 
 /// Calls `find_match` with non-empty pages of debits, and returns one of its matches.
 pub async fn search_debits<T>(
-    sender: &Sender<'_, TransferRequest>,
+    lanes: impl Iterator<Item = &Lane>,
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
@@ -71,7 +69,7 @@ pub async fn search_debits<T>(
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
-    let searches = sender.list_lanes().iter().map(async |lane| {
+    let searches = lanes.map(async |lane| {
         let search = LaneSearch {
             lane,
             find_match: &find_match,
@@ -179,7 +177,6 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
             self.max_entry_count,
             self.lane.region
         );
-        let debits = debits.filter(|it| it.id.get_version_num() == DERIVED_ID_VERSION);
         let debits: Vec<_> = debits.collect();
         if debits.is_empty() { Ok(None) } else { (self.find_match)(self.lane, &debits).await }
     }

@@ -2,29 +2,37 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    path::Path,
     rc::Rc,
+    sync::LazyLock,
 };
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
     Client, Error, Origin,
     api::{
-        BatchReply, BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, ProblemCode,
-        Reason, Transfer, TransferRequest, Uuid,
+        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, ProblemCode, Reason,
+        Transfer, TransferRequest, Uuid,
     },
 };
 use zledger_types::{BankId, Genesis, Limit};
 
-use super::{FileArguments, Item, Options, Rows, receipts::ReceiptFile};
+use super::{Item, Options, Rows, receipts::ReceiptFile};
+
+/// A shorter wait at a rate limit is not reported.
+const MIN_REPORTED_WAIT_SECONDS: u32 = 3;
+
+/// Lets a message interrupt whichever bar is drawn.
+static PROGRESS_BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 /// What became of one row.
 #[derive(Clone)]
 pub enum RowResult {
     /// `--dry-run` accepted it.
     Valid,
+    /// `--dry-run` found that its deadline has passed.
+    Expired,
     /// The ledger recorded this outcome.
     Recorded(OutcomeStatus, Option<Reason>, Position),
     /// Its id was used for other content.
@@ -68,6 +76,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let session = options.open_owner_session(account);
                     let context = || format!("line {}; nothing was sent", rows.lines[index]);
                     let client = session.with_context(context)?.client;
+                    let client = client.with_timeout_restart(accept_rate_limit_wait);
                     let (region, bank) = prefix.split_once(':').expect("it was validated");
                     let (region, bank) = (region.to_owned(), bank.parse()?);
                     entry.insert(Lane { client, region, bank, row_indexes: Vec::new() })
@@ -82,19 +91,24 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         &self.lanes
     }
 
-    /// Returns the results in the order of the rows.
-    pub async fn send_rows(&self, arguments: &FileArguments) -> Result<Vec<RowResult>> {
+    /// Returns the results in the order of the rows, and then those of `trailers`. If there are
+    /// any, each lane sends its own behind its rows, in the same batch if that has room.
+    pub async fn send_rows(
+        &self,
+        trailers: &[T],
+        receipts: Option<&ReceiptFile>,
+    ) -> Result<Vec<RowResult>> {
         let mut results = vec![RowResult::Valid; self.items.len()];
-        if arguments.dry_run {
-            return Ok(results);
-        }
-        let receipts = arguments.receipts.as_deref().map(open_receipt_file).transpose()?;
         let progress = self.create_progress_bar("Sending");
-        let sends = self.lanes.iter().map(|it| self.send_lane(it, receipts.as_ref(), &progress));
+        let lanes = self.lanes.iter().enumerate();
+        let sends =
+            lanes.map(|(index, it)| self.send_lane(it, trailers.get(index), receipts, &progress));
         for (lane, lane_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
-            for (&index, result) in lane.row_indexes.iter().zip(lane_results) {
+            let mut lane_results = lane_results.into_iter();
+            for (&index, result) in lane.row_indexes.iter().zip(&mut lane_results) {
                 results[index] = result;
             }
+            results.extend(lane_results);
         }
         Ok(results)
     }
@@ -103,13 +117,16 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     async fn send_lane(
         &self,
         lane: &Lane,
+        trailer: Option<&T>,
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
-        let mut results = Vec::with_capacity(lane.row_indexes.len());
-        for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
-            let items: Vec<_> = indexes.iter().map(|&index| self.items[index].clone()).collect();
-            let reply = match send_within_limits(&lane.client, &items, progress).await {
+        let rows = lane.row_indexes.iter().map(|&index| &self.items[index]);
+        let lane_items: Vec<_> = rows.chain(trailer).collect();
+        let mut results = Vec::with_capacity(lane_items.len());
+        for items in lane_items.chunks(MAX_BATCH_ITEMS) {
+            let items: Vec<_> = items.iter().copied().cloned().collect();
+            let mut reply = match T::send_batch(&lane.client, &items).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -117,19 +134,25 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                         results
                             .resize(results.len() + items.len(), RowResult::Unknown(cause.clone()));
                     }
-                    results.resize(lane.row_indexes.len(), RowResult::NotSent(cause));
+                    results.resize(lane_items.len(), RowResult::NotSent(cause));
                     break;
                 }
             };
-            if let Some(file) = receipts.filter(|_| !reply.receipts.is_empty()) {
+            let remaining_row_count = lane.row_indexes.len() - results.len();
+            results.extend(reply.results.iter().map(|result| match result {
+                BatchResult::Recorded(it) => {
+                    RowResult::Recorded(it.status, it.reason, it.position.clone())
+                }
+                BatchResult::Failed { .. } => RowResult::Conflict,
+            }));
+            reply.results.truncate(remaining_row_count);
+            if let Some(file) = receipts
+                && reply.results.iter().any(|result| matches!(result, BatchResult::Recorded(_)))
+            {
                 file.append_reply(&reply)
                     .context("cannot write to the --receipts file; run the import again")?;
             }
-            results.extend(reply.results.into_iter().map(|result| match result {
-                BatchResult::Recorded(it) => RowResult::Recorded(it.status, it.reason, it.position),
-                BatchResult::Failed { .. } => RowResult::Conflict,
-            }));
-            progress.inc(items.len() as u64);
+            progress.inc(reply.results.len() as u64);
         }
         Ok(results)
     }
@@ -138,6 +161,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     fn create_progress_bar(&self, message: &'static str) -> ProgressBar {
         let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {eta}");
         let progress = ProgressBar::new(self.items.len() as u64).with_message(message);
+        let progress = PROGRESS_BARS.add(progress);
         progress.with_style(style.expect("a constant")).with_finish(ProgressFinish::AndClear)
     }
 }
@@ -163,21 +187,22 @@ impl Sender<'_, TransferRequest> {
         Ok(())
     }
 
-    /// Returns the indexes of the rows whose ids the ledger has recorded.
-    pub async fn find_recorded_rows(&self) -> Result<Vec<usize>> {
+    /// Returns the position of each row whose id the ledger has recorded, by the row's index.
+    pub async fn find_recorded_rows(&self) -> Result<BTreeMap<usize, Position>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
         let searches = self.lanes.iter().map(async |lane| {
-            let mut recorded_indexes = Vec::new();
+            let mut positions = Vec::new();
             for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
                 let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
                 let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
                 let pairs = indexes.iter().zip(transfers);
-                recorded_indexes.extend(pairs.filter_map(|(&index, found)| found.map(|_| index)));
+                positions
+                    .extend(pairs.filter_map(|(&index, found)| Some((index, found?.position))));
                 progress.inc(ids.len() as u64);
             }
-            anyhow::Ok(recorded_indexes)
+            anyhow::Ok(positions)
         });
-        Ok(try_join_all(searches).await?.concat())
+        Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }
 }
 
@@ -188,6 +213,9 @@ pub async fn lookup_sent_transfers(
     region: &str,
     ids: &[Uuid],
 ) -> Result<Vec<Option<Transfer>>, Error> {
+    if ids.is_empty() {
+        return Ok(Vec::new());
+    }
     let transfers = match client.lookup_transfers(region, ids, None).await {
         Err(error) if error.has_code(ProblemCode::AmbiguousId) => {
             let origin = Origin { bank: None, source_region: Some(region) };
@@ -199,29 +227,15 @@ pub async fn lookup_sent_transfers(
     Ok(transfers?.into_iter().map(|transfer| transfer.filter(is_sent)).collect())
 }
 
-/// Sends a batch, and waits for a rate limit for as long as that takes, whatever the timeout.
-async fn send_within_limits<T: Item>(
-    client: &Client,
-    items: &[T],
-    progress: &ProgressBar,
-) -> Result<BatchReply<T::Id>, Error> {
+/// Returns whether `problem` is a rate limit, which an import waits for whatever its timeout is.
+fn accept_rate_limit_wait(problem: &Problem) -> bool {
     let rate_limits = [Limit::WriteBurst, Limit::RejectionBurst, Limit::PeakWritesPerSecond];
-    loop {
-        let result = T::send_batch(client, items).await;
-        let Some(problem @ Problem { limit: Some(name), retry_after_seconds: Some(seconds), .. }) =
-            result.as_ref().err().and_then(Error::get_problem)
-        else {
-            return result;
-        };
-        if !rate_limits.iter().any(|limit| limit.get_name() == name) {
-            return result;
-        }
-        progress.suspend(|| eprintln!("waiting for {seconds} s: {}", problem.detail));
-        tokio::time::sleep(std::time::Duration::from_secs((*seconds).into())).await;
+    let Problem { limit: Some(name), retry_after_seconds: Some(seconds), .. } = problem else {
+        return false;
+    };
+    let is_rate_limit = rate_limits.iter().any(|limit| limit.get_name() == name);
+    if is_rate_limit && *seconds >= MIN_REPORTED_WAIT_SECONDS {
+        PROGRESS_BARS.suspend(|| eprintln!("waiting for {seconds} s: {}", problem.detail));
     }
-}
-
-fn open_receipt_file(path: &Path) -> Result<ReceiptFile> {
-    let file = ReceiptFile::open(path);
-    file.with_context(|| format!("cannot open {}; nothing was sent", path.display()))
+    is_rate_limit
 }

@@ -120,14 +120,16 @@ impl<'a, const N: usize> Table<'a, N> {
             reader.read_record(&mut record)?;
         }
         while reader.read_record(&mut record)? {
-            if record.iter().all(is_blank) {
-                continue;
-            }
             let line = lines.find_line(&record);
             let start = record.position().expect("the record was read").byte() as usize;
             let text = &self.text[start..reader.position().byte() as usize];
-            if let Err(error) = self.check_shape(&record).and_then(|()| visit(line, &record, text))
-            {
+            let result = if record.iter().all(is_blank) {
+                check_quoting(&record, text)
+            } else {
+                (self.check_shape(&record).and_then(|()| check_quoting(&record, text)))
+                    .and_then(|()| visit(line, &record, text))
+            };
+            if let Err(error) = result {
                 error_count += 1;
                 if error_count <= MAX_REPORTED_ERROR_COUNT {
                     errors += &format!("\n  line {line}: {error:#}");
@@ -210,6 +212,28 @@ impl<'a, const N: usize> Table<'a, N> {
         }
         Ok(())
     }
+}
+
+/// Checks that `text` is an encoding of `record`. The reader reports no malformed quoting: it ends
+/// an open cell at the end of the file, and appends what follows a closing quotation mark.
+fn check_quoting(record: &StringRecord, text: &str) -> Result<()> {
+    let mut rest = text.trim_start_matches(['\r', '\n']);
+    for cell in record {
+        let mut length = cell.len();
+        if rest.starts_with('"') {
+            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
+            if !rest.starts_with(&quoted) {
+                let cause = match quoted.starts_with(rest) {
+                    true => "a quotation mark is unclosed",
+                    false => "text follows the closing quotation mark",
+                };
+                bail!("{cause} in the cell {}", quote_cell(cell));
+            }
+            length = quoted.len();
+        }
+        rest = rest.get(length + 1..).unwrap_or("");
+    }
+    Ok(())
 }
 
 /// Parses `cell` without its surrounding white space. An error names `column` and the cell.
@@ -300,6 +324,17 @@ mod tests {
             ("note\tdebit_account\tamount\r\r\"a\rb\"\tsg:1:1\t1,5\r", 3),
         ] {
             assert_eq!(read_rows(text).unwrap(), [format!("{line} sg:1:1/1,5/")], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn file_that_ends_inside_a_quoted_cell_is_refused() {
+        let header = "debit_account,reference,amount\r\n";
+        let row = r#""sg:1:1","a ""b""","12,500.00""#;
+        let expected = r#"2 sg:1:1/12,500.00/a "b""#;
+        assert_eq!(read_rows(&format!("{header}{row}")).unwrap(), [expected]);
+        for length in (1..row.len()).filter(|&length| !row[..length].ends_with("\",")) {
+            assert!(read_rows(&format!("{header}{}", &row[..length])).is_err(), "{length}");
         }
     }
 

@@ -14,13 +14,14 @@ use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 use super::{
     FileArguments, Item, Options, Rows,
     amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
-    derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new, check_rows_are_unchanged},
+    derived_ids::{IdDeriver, UnfinishedMarker},
     earlier_debits::SearchArguments,
-    labels::{LabeledImport, NewMarkers},
+    labels::LabeledImport,
     load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
     sender::{RowResult, Sender},
     table::{Column, Table, is_blank, parse_cell},
+    unlabeled::UnlabeledImport,
 };
 
 const COLUMNS: [Column; 7] = [
@@ -47,18 +48,18 @@ pub struct Arguments {
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     label: Option<String>,
     /// Without an id column: rows that the label's earlier file lacked, or that resemble earlier
-    /// ones, are further payments
+    /// ones or may be in an unfinished import, are further payments
     #[arg(long)]
-    allow_new_rows: bool,
+    pub(super) allow_new_rows: bool,
     /// With a label: do not ask this region whether the label was used for its accounts; can be
     /// repeated
     #[arg(long, value_name = "NAME", requires = "label")]
-    skip_region: Vec<String>,
+    pub(super) skip_region: Vec<String>,
     #[command(flatten)]
-    search: SearchArguments,
+    pub(super) search: SearchArguments,
     /// Without an id column or a label: rows that were imported before are the same payments
     #[arg(long, conflicts_with = "label")]
-    resume: bool,
+    pub(super) resume: bool,
     /// Without an id column: identical rows are separate payments
     #[arg(long)]
     allow_identical_rows: bool,
@@ -85,38 +86,59 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
     })?;
     let sender = Sender::new(options, &rows)?;
     sender.check_payee_banks(&genesis, &rows.lines).await.context("nothing was sent")?;
-    let marker = (!has_ids && arguments.label.is_none()).then(|| {
+    let mut unlabeled = (!has_ids && arguments.label.is_none()).then(|| {
         let directory = options.get_state_directory(arguments.state_directory.clone());
-        UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items)
+        let marker =
+            UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items);
+        UnlabeledImport::new(&arguments, &sender, &rows, marker)
     });
-    if marker.as_ref().is_some_and(|marker| !marker.is_recent()) {
-        let recorded_indexes = sender.find_recorded_rows().await.context("nothing was sent")?;
-        if !arguments.resume {
-            check_rows_are_new(&rows, &recorded_indexes)?;
-        }
-        if !arguments.allow_new_rows {
-            check_rows_are_unchanged(&sender, &rows, &recorded_indexes, &arguments.search).await?;
-        }
+    if let Some(import) = &mut unlabeled {
+        import.check_rows().await?;
     }
-    let mut label_markers = NewMarkers::default();
+    let mut labeled = None;
     if let Some(label) = &arguments.label {
-        let import = LabeledImport::new(label, &sender, &rows);
-        let Arguments { allow_new_rows, skip_region, search, .. } = &arguments;
-        let result = import.check_rows(&genesis, *allow_new_rows, skip_region, search).await;
-        label_markers = result.context("nothing was sent")?;
+        let import = LabeledImport::new(label, &arguments, &genesis, &sender, &rows);
+        labeled = Some((import.check_rows().await.context("nothing was sent")?, import));
     }
     let reporter = Reporter::open(file, options.json)?;
-    if !file.dry_run {
-        label_markers.record_markers().await.context("no row was sent")?;
+    if file.dry_run {
+        let results = predict_results(&sender, &rows).await?;
+        reporter.write_results(&rows, &results)?;
+        return check_results(&rows.lines, &results);
     }
-    let marker = marker.filter(|_| !file.dry_run);
-    marker.as_ref().map(UnfinishedMarker::create).transpose()?;
-    let results = sender.send_rows(file).await?;
+    if let Some((markers, import)) = labeled {
+        import.record_markers(markers).await.context("no row was sent")?;
+    }
+    let releases = match &mut unlabeled {
+        Some(import) => import.reserve_rows().await?,
+        None => Vec::new(),
+    };
+    let mut results = sender.send_rows(&releases, reporter.get_receipt_file()).await?;
+    let release_results = results.split_off(rows.items.len());
     reporter.write_results(&rows, &results)?;
-    if results.iter().all(RowResult::is_definite) {
-        marker.map(UnfinishedMarker::remove).transpose()?;
+    if let Some(import) = unlabeled {
+        import.finish_run(&results, &release_results).await?;
     }
     check_results(&rows.lines, &results)
+}
+
+/// Returns the results of `--dry-run`. The deadline of a row that is recorded no longer matters.
+async fn predict_results(
+    sender: &Sender<'_, TransferRequest>,
+    rows: &Rows<TransferRequest>,
+) -> Result<Vec<RowResult>> {
+    let now = Timestamp::now();
+    let is_expired = |row: &TransferRequest| row.deadline.is_some_and(|deadline| deadline < now);
+    let mut results = vec![RowResult::Valid; rows.items.len()];
+    if rows.items.iter().any(is_expired) {
+        let recorded = sender.find_recorded_rows().await?;
+        for (index, row) in rows.items.iter().enumerate() {
+            if is_expired(row) && !recorded.contains_key(&index) {
+                results[index] = RowResult::Expired;
+            }
+        }
+    }
+    Ok(results)
 }
 
 fn parse_rows(

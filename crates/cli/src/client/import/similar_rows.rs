@@ -1,0 +1,179 @@
+//! Finds the row that an earlier debit equals, but for the spelling of its reference.
+//!
+//! Saving a file in another encoding or letter case keeps its ASCII letters and digits. Any other
+//! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`.
+
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, RandomState},
+};
+
+use unicode_normalization::UnicodeNormalization;
+use zledger_client::api::TransferRequest;
+
+use super::earlier_debits::Debit;
+
+/// A wrong decoder makes one character of each byte of a UTF-8 sequence.
+const MAX_REPLACEMENT_LENGTH: usize = 4;
+
+/// The debit account, the credit account and the amount.
+type Payment<'a> = [&'a str; 3];
+
+/// What two similar references have in common.
+#[derive(Hash)]
+enum Key {
+    Folded(String),
+    Digits { digits: String, is_ascii: bool },
+}
+
+/// An index of some of a file's rows.
+pub struct SimilarRows<'a> {
+    rows: &'a [TransferRequest],
+    /// Whether the letters of other scripts than Latin can also come from a wrong decoder.
+    distrusts_all_scripts: bool,
+    hasher: RandomState,
+    /// The hash of a payment and a key, with the index of its row, in sorted order.
+    entries: Vec<(u64, usize)>,
+}
+
+impl<'a> SimilarRows<'a> {
+    pub fn new(
+        rows: &'a [TransferRequest],
+        indexes: impl Iterator<Item = usize>,
+        distrusts_all_scripts: bool,
+    ) -> Self {
+        let (hasher, mut entries) = (RandomState::new(), Vec::new());
+        for index in indexes {
+            let (payment, reference) = split_row(&rows[index]);
+            let (digits, is_ascii) = (list_digits(reference), reference.is_ascii());
+            let keys = [Key::Folded(fold_reference(reference)), Key::Digits { digits, is_ascii }];
+            entries.extend(keys.map(|key| (hasher.hash_one((payment, key)), index)));
+        }
+        entries.sort_unstable();
+        Self { rows, distrusts_all_scripts, hasher, entries }
+    }
+
+    /// Returns the index of a row that can be `debit`.
+    pub fn find_row(&self, debit: &Debit) -> Option<usize> {
+        let payment: Payment = [&debit.payer, &debit.payee, &debit.amount];
+        let reference = debit.reference.as_deref().unwrap_or("");
+        let build_key = |is_ascii| Key::Digits { digits: list_digits(reference), is_ascii };
+        // Two ASCII references are similar only if they fold to the same text.
+        let keys = [Key::Folded(fold_reference(reference)), build_key(false)];
+        let keys = keys.into_iter().chain((!reference.is_ascii()).then(|| build_key(true)));
+        let entries = keys.flat_map(|key| {
+            let hash = self.hasher.hash_one((payment, key));
+            let start = self.entries.partition_point(|entry| entry.0 < hash);
+            self.entries[start..].iter().take_while(move |entry| entry.0 == hash)
+        });
+        entries.map(|&(_, index)| index).find(|&index| {
+            let (row_payment, row_reference) = split_row(&self.rows[index]);
+            row_payment == payment
+                && are_similar(reference, row_reference, self.distrusts_all_scripts)
+        })
+    }
+}
+
+fn split_row(row: &TransferRequest) -> (Payment<'_>, &str) {
+    ([&row.debit_account, &row.credit_account, &row.amount], row.reference.as_deref().unwrap_or(""))
+}
+
+fn are_similar(left: &str, right: &str, distrusts_all_scripts: bool) -> bool {
+    let [left_characters, right_characters] = [left, right].map(list_significant_characters);
+    can_be_saved_as(&left_characters, &right_characters, distrusts_all_scripts)
+        || can_be_saved_as(&right_characters, &left_characters, distrusts_all_scripts)
+        || fold_reference(left) == fold_reference(right)
+}
+
+/// Removes case, accents, white space, punctuation and leading zeros.
+fn fold_reference(reference: &str) -> String {
+    let letters = reference.nfkd().filter(|character| character.is_alphanumeric());
+    let letters = letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase);
+    letters.skip_while(|&it| it == '0').collect()
+}
+
+fn list_digits(reference: &str) -> String {
+    reference.chars().filter(char::is_ascii_digit).skip_while(|&it| it == '0').collect()
+}
+
+/// Omits white space, leading zeros, and ASCII punctuation other than `?`.
+fn list_significant_characters(reference: &str) -> Vec<char> {
+    let is_significant =
+        |it: &char| *it == '?' || !(it.is_whitespace() || it.is_ascii_punctuation());
+    reference.nfc().filter(is_significant).skip_while(|&it| it == '0').collect()
+}
+
+/// Returns whether `character` is `?`, or a Latin letter or a symbol outside ASCII.
+fn is_latin_or_symbol(character: char) -> bool {
+    matches!(character, '?' | '\u{80}'..='\u{36f}' | '\u{1e00}'..='\u{1eff}')
+        || !character.is_alphanumeric()
+}
+
+/// Returns whether replacing characters of `original` that are not ASCII can give `saved`.
+fn can_be_saved_as(original: &[char], saved: &[char], distrusts_all_scripts: bool) -> bool {
+    // Each pair has the lengths of two prefixes that match.
+    let (mut pending, mut visited) = (vec![(0, 0)], HashSet::new());
+    while let Some((original_length, saved_length)) = pending.pop() {
+        let rest = &saved[saved_length..];
+        let Some(&character) = original.get(original_length) else {
+            if rest.is_empty() {
+                return true;
+            }
+            continue;
+        };
+        let can_become_ascii = is_latin_or_symbol(character);
+        let is_replacement = |it: char| match it {
+            _ if character.is_ascii_alphanumeric() || it.is_ascii_digit() => false,
+            'A'..='Z' | 'a'..='z' => can_become_ascii,
+            _ => can_become_ascii || distrusts_all_scripts || is_latin_or_symbol(it),
+        };
+        let replacement = rest.iter().take(MAX_REPLACEMENT_LENGTH);
+        let max_length = replacement.take_while(|&&it| is_replacement(it)).count();
+        let is_kept = rest.first().is_some_and(|it| it.to_uppercase().eq(character.to_uppercase()));
+        let lengths = usize::from(!can_become_ascii)..=max_length.max(is_kept.into());
+        let pairs = lengths.map(|length| (original_length + 1, saved_length + length));
+        pending.extend(pairs.filter(|&pair| visited.insert(pair)));
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use encoding_rs::{WINDOWS_1251, WINDOWS_1252};
+
+    use super::*;
+
+    #[test]
+    fn reference_is_recognized_after_each_lossy_save() {
+        for original in
+            ["Michał Wałęsa 7", "Hauptstraße 5", "Işık – 5 €", "Зарплата", "οδός", "工资 3"]
+        {
+            let replace_other = |it: char| if it.is_ascii() { it } else { '?' };
+            for saved in [
+                original.to_uppercase(),
+                original.chars().map(replace_other).collect(),
+                original.nfd().map(replace_other).collect(),
+                WINDOWS_1252.decode(original.as_bytes()).0.into_owned(),
+            ] {
+                assert!(are_similar(&saved, original, false), "{original} as {saved}");
+            }
+            let saved = WINDOWS_1251.decode(original.as_bytes()).0;
+            assert!(are_similar(original, &saved, true), "{original} as {saved}");
+        }
+        assert!(are_similar("Michał Müller", "MICHAL MUELLER", false));
+    }
+
+    #[test]
+    fn references_of_other_payments_differ() {
+        for (left, right) in [
+            ("Müller 4711", "Müller 4712"),
+            ("Miete März", "Miete Mai"),
+            ("září", "říjen"),
+            ("三月工资", "四月工资"),
+            ("Аренда март", "Аренда июнь"),
+            ("Rent? A", "Rent? B"),
+        ] {
+            assert!(!are_similar(left, right, false), "{left} and {right}");
+        }
+    }
+}
