@@ -26,6 +26,7 @@ use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
+const REMEDY: &str = "run `zledger backup check`";
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// Between the machine that checks a backup and one that restores it.
@@ -102,17 +103,12 @@ pub struct Clearance {
 }
 
 impl Clearance {
-    /// Returns the unexpired clearance of `archive`, whose contents are `verification`.
-    pub(crate) fn load(archive: &Archive, verification: &Verification) -> Result<Self> {
-        const REMEDY: &str = "run `zledger backup check`";
-        let clearance @ Self { header_hash, expires_at, .. } =
-            read_json(&get_clearance_path(archive)).with_context(|| {
+    /// Returns the unexpired clearance of `archive`.
+    pub(crate) fn load(archive: &Archive) -> Result<Self> {
+        let clearance @ Self { expires_at, .. } = read_json(&get_clearance_path(archive))
+            .with_context(|| {
                 format!("the backup was not checked with the other regions; {REMEDY}")
             })?;
-        ensure!(
-            header_hash == verification.header_hash,
-            "the backup changed after its check; {REMEDY}"
-        );
         ensure!(
             Timestamp::now() < expires_at,
             "the backup's check expired at {expires_at:.0}; {REMEDY}"
@@ -123,6 +119,15 @@ impl Clearance {
             "the backup's check is dated after this machine's time; correct the clocks, and {REMEDY}"
         );
         Ok(clearance)
+    }
+
+    /// Fails unless the check was of the blocks that `verification` describes.
+    pub(crate) fn require_match(&self, verification: &Verification) -> Result<()> {
+        ensure!(
+            self.header_hash == verification.header_hash,
+            "the backup changed after its check; {REMEDY}"
+        );
+        Ok(())
     }
 
     /// Returns the Unix time of the check.

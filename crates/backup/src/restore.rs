@@ -73,11 +73,14 @@ pub fn restore_backup(
         is_empty || moves_aside,
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
+    // The execution of a long history can outlast a clearance.
+    let clearance =
+        (scope == RestoreScope::Region).then(|| Clearance::load(archive)).transpose()?;
     let backup = execute_backup(archive, genesis, &[], report_progress)?;
     let (mut restore_entry, mut loss) = (None, AcceptedLoss::default());
     let mut commit_index = backup.verification.certified_height;
-    if scope == RestoreScope::Region {
-        let clearance = Clearance::load(archive, &backup.verification)?;
+    if let Some(clearance) = clearance {
+        clearance.require_match(&backup.verification)?;
         loss = check_host(archive, genesis, &backup, &clearance, former_disk.clone(), options)?;
         restore_entry = Some(clearance.create_entry(archive)?);
         // Every host gets this log. An uncommitted change would also need the former voters.

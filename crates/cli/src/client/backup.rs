@@ -1,5 +1,7 @@
 //! `zledger backup`: creates, verifies, checks and restores a copy of one region's log.
 
+mod added_replicas;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -178,7 +180,8 @@ fn check(
     let session = options.open_session("operator")?;
     let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
     let archive = Archive::open(directory, &genesis)?;
-    let replicas = list_replicas(&session, &archive.manifest().region)?;
+    let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
+    replicas.extend(list_replicas(&session, &archive.manifest().region)?);
     let certificate = &session.cluster.credentials[&session.credential_name].certificate;
     let operator = read_client_identity(certificate)?.credential;
     let clearance = run_to_completion(check_backup(

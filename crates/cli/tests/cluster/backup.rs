@@ -8,6 +8,7 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::Value;
+use zledger_backup::{Archive, RestoreOptions, restore_backup};
 use zledger_client::FeedQuery;
 use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
 use zledger_testbed::ReplicaName;
@@ -298,6 +299,34 @@ async fn restored_region_records_the_successor_of_each_credential_that_it_revoke
         successor.get_directory("sg").await.unwrap();
     }
     assert!(regional.get_directory("sg").await.unwrap_err().has_code(ProblemCode::Forbidden));
+}
+
+#[tokio::test]
+async fn clearance_need_not_outlast_the_verification() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    back_up(&cluster).await;
+    cluster.kill_replicas(&replicas).await;
+    erase_disk(&cluster, &replicas[0]);
+    let mut expired = cluster.run_json("backup check backup").await;
+    expired["expires_at"] = "2000-01-01T00:00:00Z".into();
+
+    let (config, directory) =
+        (&cluster.load_config(&replicas[0]), cluster.get_directory().join("backup"));
+    let expire_clearance =
+        |_, _| fs::write(directory.join("clearance.json"), expired.to_string()).unwrap();
+    let (genesis, signer) = zledger_server::load_identity(config).unwrap();
+    let options = RestoreOptions {
+        config,
+        marker_path: &zledger_server::get_marker_path(&config.runtime_directory, &signer),
+        scope: zledger_server::RestoreScope::Region,
+        moves_aside: true,
+        accepts_rollback: false,
+        index_secret: [0; 16],
+    };
+    let archive = Archive::open(&directory, &genesis).unwrap();
+    restore_backup(&archive, &genesis, &signer, options, &expire_clearance).unwrap();
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), "check expired").await;
 }
 
 #[tokio::test]

@@ -55,8 +55,10 @@ async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_i
     cluster.kill_replicas(&replicas[..1]).await;
     erase_disk(&cluster, &replicas[0]);
     assert_refusal(&cluster, "backup check current --cluster edited.json", "sg-1 is running").await;
+    assert_refusal(&cluster, "backup check backup --cluster edited.json", "sg-1 is running").await;
 
-    // Only the host knows of a replica that was added after this backup.
+    // For any other client, only the host knows of a replica that was added after the backup.
+    std::fs::remove_file(cluster.get_directory().join("added-replicas-sg.json")).unwrap();
     cluster.run_json("backup check backup --cluster edited.json").await;
     let restore = format_region_restore(&replicas[0]);
     assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "may be running").await;
