@@ -31,6 +31,7 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
     create_directory(&directory, Access::Public)?;
     let replace_file = || -> io::Result<()> {
         let mut file = tempfile::Builder::new()
+            .prefix(&format_temporary_prefix(path))
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(&directory)?;
         file.write_all(contents)?;
@@ -39,6 +40,24 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
         File::open(&directory)?.sync_all()
     };
     replace_file().with_path(path)
+}
+
+/// Removes the files that killed calls of [`write_file`] left for `path`. No other process may be
+/// writing it.
+pub(crate) fn remove_temporary_files(path: &Path) -> Result<(), ConfigError> {
+    let (directory, prefix) = (get_parent_directory(path)?, format_temporary_prefix(path));
+    for entry in std::fs::read_dir(&directory).into_iter().flatten() {
+        let entry = entry.with_path(&directory)?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            std::fs::remove_file(entry.path()).with_path(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// The name is cut, so that the result fits into the 255 bytes of a file name.
+fn format_temporary_prefix(path: &Path) -> String {
+    format!(".{:.60}.tmp-", path.file_name().unwrap_or_default().to_string_lossy())
 }
 
 /// Opens `path` with `options`, and makes it private before anything is written, also if it existed.

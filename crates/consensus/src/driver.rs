@@ -121,6 +121,7 @@ impl<L: LogSource> Consensus<L> {
         } else {
             self.tick_election();
         }
+        self.election.is_attested &= self.get_leader().is_none();
         self.announce_presence();
     }
 
@@ -193,6 +194,7 @@ impl<L: LogSource> Consensus<L> {
     /// The member is proven at once. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
         self.rejoin.mark_proven();
+        self.election.is_attested = true;
     }
 
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.

@@ -32,7 +32,9 @@ mod resumption;
 mod store;
 mod writes;
 
-pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinConfig};
+pub use config::{
+    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedVoters, Recovered, RejoinConfig,
+};
 pub use configuration::{Configuration, MemberMask};
 pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};

@@ -126,6 +126,14 @@ impl Promise {
 }
 
 impl Message {
+    /// Returns the reply of a member that cannot vote, because its log is under repair. It tells a
+    /// candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
+    pub fn create_abstention(&self, incarnation: u64, commit_index: u64) -> Option<Self> {
+        let Body::VoteRequest { last, .. } = self.body else { return None };
+        let (term, trust, body) = (self.term.max(1), Trust::Behind, Body::Announcement);
+        (last.index >= commit_index).then_some(Self { term, incarnation, trust, body })
+    }
+
     /// Tells a caller that batches messages which ones it can delay.
     pub fn get_urgency(&self) -> Urgency {
         match self.body {

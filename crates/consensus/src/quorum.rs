@@ -28,6 +28,16 @@ pub struct Tally {
     pub behind_count: u8,
 }
 
+impl std::fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { proven_count, unverified_count, behind_count } = self;
+        write!(
+            formatter,
+            "{proven_count} proven, {unverified_count} unverified, {behind_count} behind"
+        )
+    }
+}
+
 impl FromIterator<Trust> for Tally {
     fn from_iter<I: IntoIterator<Item = Trust>>(members: I) -> Self {
         let mut tally = Self::default();

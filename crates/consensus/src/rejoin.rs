@@ -55,16 +55,22 @@ impl Marker {
 /// What an unproven member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
-    /// There is no leader, and the reachable members are not a quorum.
+    /// There is no leader, and too many voters are behind for a quorum.
     Members {
         /// This member and those that it heard from recently.
         reachable: Tally,
-        /// How many more members must start, or be attested.
+        /// How many more members must be attested.
         missing_count: u8,
     },
-    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
-    /// voters.
-    Voters(MemberMask),
+    /// There is no proven quorum, so an election needs every voter.
+    Voters {
+        /// This member and those that it heard from recently.
+        reachable: Tally,
+        /// The voters that this member has not heard from recently.
+        unreachable: MemberMask,
+        /// How many more proven members would make them unnecessary.
+        attestation_count: u8,
+    },
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member refuses its vote to a restored log, which lacks its entries from this index on.
@@ -88,14 +94,14 @@ impl fmt::Display for RejoinWait {
         match *self {
             Self::Members { reachable, missing_count } => write!(
                 formatter,
-                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
-                 {} proven, {} unverified, {} behind",
-                reachable.proven_count, reachable.unverified_count, reachable.behind_count
+                "waiting for {missing_count} more member(s) to be attested; reachable: {reachable}"
             ),
-            Self::Voters(voters) => write!(
+            Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
-                "no proven quorum; waiting a limited time for voters {:?}, which may have newer logs",
-                Vec::from_iter(voters.iter())
+                "no proven quorum; waiting for voters {:?}, which may have newer logs, to start, or \
+                 for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
+                 Resuming after a power cut); reachable: {reachable}",
+                Vec::from_iter(unreachable.iter())
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(

@@ -98,7 +98,7 @@ pub fn configure_replica(
     settings.min_available_bytes = 0;
     (settings.index.memtable_entries, settings.link.hold_down_ms) = (64, 100);
     let (genesis, signer, incarnation) = (genesis.clone(), signer.clone(), signer.replica.into());
-    ReplicaConfig { genesis, signer, settings, disk, marker: None, incarnation }
+    ReplicaConfig { genesis, signer, settings, disk, marker: None, recorded_set: None, incarnation }
 }
 
 impl Cluster {

@@ -35,6 +35,8 @@ pub(crate) struct Context {
     /// Whether the replica takes no part in its region. Its history is then empty.
     pub is_suspended: bool,
     pub suspension_reason: Mutex<Option<String>>,
+    /// The stored commit index, if the suspension is for a repair of the log.
+    pub repair_commit_index: Option<u64>,
     /// The end of the log at the start.
     pub recovered_height: u64,
     /// The highest height at which this replica's head matched a certified one.

@@ -6,7 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_consensus::{Consensus, DiskOrigin, LogSource, Recovered, RejoinConfig, Trust};
+use zledger_consensus::{
+    Consensus, DiskOrigin, LogSource, RecordedVoters, Recovered, RejoinConfig, Trust,
+};
 use zledger_state::Ledger;
 use zledger_storage::{
     Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
@@ -176,7 +178,10 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
             incarnation: config.incarnation,
             marker: decode_marker(config).map(|marker| marker.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
-            voter_wait_ticks: (config.settings.unproven_wait_ms * 1000 / TICK_US) as u32,
+            recorded_voters: config.recorded_set.as_ref().map(|set| RecordedVoters {
+                min_index: set.height,
+                voters: set.list_voters().collect(),
+            }),
             disk: origin,
         }),
     }

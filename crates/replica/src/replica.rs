@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
-use zledger_types::{Genesis, Signer};
+use zledger_types::{Genesis, MemberSet, Signer};
 
 use crate::context::Context;
 use crate::history::History;
@@ -32,6 +32,8 @@ pub struct ReplicaConfig {
     pub disk: Arc<dyn Disk>,
     /// The last value passed to [`Ports::store_marker`], if it survived.
     pub marker: Option<Vec<u8>>,
+    /// The region's last member set that the host recorded outside the data directory.
+    pub recorded_set: Option<MemberSet>,
     /// Random for each start.
     pub incarnation: u64,
 }
@@ -83,6 +85,8 @@ impl<P: Ports> Replica<P> {
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
+            repair_commit_index: (repair.as_ref())
+                .map(|it| it.get_salvage().get_hard_state().commit_index),
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),

@@ -28,8 +28,7 @@ pub struct Settings {
     pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-    /// How long a region without a proven quorum waits for its other voters, and then for the
-    /// other regions.
+    /// How long a region without a proven quorum waits for the other regions.
     pub unproven_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.

@@ -2,25 +2,31 @@
 //!
 //! An unsynced file on a disk is still written back, and so can be restored together with the data
 //! directory, as in an image of the machine. It would then prove that rolled-back directory. So the
-//! file names the boot in which it was written, and is ignored in any other.
+//! file names the boot in which it was written, and is ignored in any other. It also has the time
+//! of its write. A copy that is put back within one boot has a later change time, which only the
+//! kernel can set, and is ignored too.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rustix::time::{ClockId, clock_gettime};
 use zledger_types::Signer;
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// The file's change time, less the time that it states. A file system may round it down.
+const WRITE_DELAY_RANGE_MS: Range<i64> = -2000..250;
 
 /// Returns the path of the marker of `signer`'s replica in its runtime `directory`.
 pub fn get_marker_path(directory: &Path, signer: &Signer) -> PathBuf {
     directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica))
 }
 
-/// Holds the boot id, a length byte and the marker. One small write is atomic when the process is
-/// killed.
+/// Holds the boot id, a length byte, the marker and the Unix time in milliseconds. One small write
+/// is atomic when the process is killed.
 pub(crate) struct MarkerFile {
     file: File,
     boot_id: Vec<u8>,
@@ -42,15 +48,39 @@ impl MarkerFile {
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut contents = Vec::new();
         file.read_to_end(&mut contents)?;
+        let metadata = file.metadata()?;
+        let changed_at_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+        // During an upgrade from release 0.1 or 0.2, the file has no time.
+        let is_original = |rest: &[u8]| {
+            rest.first_chunk().is_none_or(|&time| {
+                let delay_ms = changed_at_ms.saturating_sub(i64::from_le_bytes(time));
+                WRITE_DELAY_RANGE_MS.contains(&delay_ms)
+            })
+        };
         let marker = (contents.strip_prefix(&*boot_id).and_then(<[u8]>::split_first))
-            .and_then(|(&length, rest)| rest.get(..length.into()));
+            .and_then(|(&length, rest)| rest.split_at_checked(length.into()))
+            .and_then(|(marker, rest)| is_original(rest).then_some(marker));
         Ok((Self { file, boot_id }, marker.map(<[u8]>::to_vec)))
     }
 
     pub fn store(&self, marker: &[u8]) -> io::Result<()> {
         let length = u8::try_from(marker.len()).map_err(io::Error::other)?;
-        self.file.write_all_at(&[&*self.boot_id, &[length], marker].concat(), 0)
+        // A pause of the process between the two steps would make the file look like a copy.
+        loop {
+            let time_ms = read_kernel_time_ms();
+            let contents = [&*self.boot_id, &[length], marker, &time_ms.to_le_bytes()].concat();
+            self.file.write_all_at(&contents, 0)?;
+            if WRITE_DELAY_RANGE_MS.contains(&(read_kernel_time_ms() - time_ms)) {
+                return Ok(());
+            }
+        }
     }
+}
+
+/// Reads the clock of file timestamps, without the C library, whose clock a test may shift.
+fn read_kernel_time_ms() -> i64 {
+    let time = clock_gettime(ClockId::Realtime);
+    time.tv_sec * 1000 + time.tv_nsec / 1_000_000
 }
 
 #[cfg(test)]

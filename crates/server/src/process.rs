@@ -15,7 +15,7 @@ use zledger_config::{ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
 use zledger_storage::Disk;
-use zledger_types::{Genesis, Membership, Signer};
+use zledger_types::{Genesis, MemberSet, Membership, Signer};
 use zledger_wan::Wan;
 
 use crate::authenticator::Authenticator;
@@ -60,7 +60,9 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
 
     let transports = process.create_transports(marker_file)?;
     let host = HostMonitor::new(config, transports.wan.clone())?;
-    let replica = match process.open_replica(marker, transports.ports.clone()) {
+    let recorded_sets = zledger_config::ListingRecord::load(config, &process.genesis)?.member_sets;
+    let recorded_set = recorded_sets.last().map(|it| it.set.clone());
+    let replica = match process.open_replica(marker, recorded_set, transports.ports.clone()) {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
     };
@@ -113,6 +115,7 @@ impl Process<'_> {
     fn open_replica(
         &self,
         marker: Option<Vec<u8>>,
+        recorded_set: Option<MemberSet>,
         ports: ServerPorts,
     ) -> Result<Replica<ServerPorts>, Failure> {
         let config = ReplicaConfig {
@@ -121,6 +124,7 @@ impl Process<'_> {
             settings: build_settings(self.config),
             disk: self.disk.clone(),
             marker,
+            recorded_set,
             incarnation: rand::random(),
         };
         Replica::open(config, ports).map_err(|error| {

@@ -1,7 +1,7 @@
 //! Two restored disks and a reboot of their region, which the quorum rule alone does not survive.
 //!
-//! Only the wait for all voters protects the region then. So every replica starts within that wait,
-//! and the region has no other fault until both disks have rejoined.
+//! Only the wait for all voters protects the region then. The region has no other fault until both
+//! disks have rejoined.
 
 use zledger_consensus::Trust;
 use zledger_types::RegionId;
@@ -51,8 +51,8 @@ impl World {
         self.coverage.count(Counter::DoubleRollback);
         let replicas = Vec::from_iter(self.list_replicas(region));
         self.cut_paths(&replicas, &replicas, self.now_us);
-        let half_wait_us = self.scenario.settings.unproven_wait_ms * MILLISECOND_US / 2;
-        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, half_wait_us]);
+        let long_delay_us = 2 * self.scenario.settings.unproven_wait_ms * MILLISECOND_US;
+        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, long_delay_us]);
         for address in replicas {
             self.cut_power(address);
             let delay_us = self.random.draw_uniform(0..=max_delay_us);

@@ -137,6 +137,7 @@ impl World {
             genesis: self.genesis.clone(),
             signer: machine.signer.clone(),
             settings: self.scenario.settings.clone(),
+            recorded_set: None,
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),

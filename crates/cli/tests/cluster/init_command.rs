@@ -93,7 +93,7 @@ async fn documented_example_settles_a_cross_region_transfer() {
 }
 
 #[tokio::test]
-async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
+async fn region_of_any_size_gets_the_warning_about_power_cuts() {
     let directory = tempfile::tempdir().unwrap();
     let last_host = get_example().split('"').rfind(|text| text.ends_with(":7100")).unwrap();
     let more_hosts = format!("{last_host}\", \"10.9.0.1:7100\", \"10.9.0.2:7100");
@@ -104,7 +104,7 @@ async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
         warnings.contains("region sg tolerates no dead replica after a power cut"),
         "{warnings}"
     );
-    assert!(!warnings.contains("region fra"), "{warnings}");
+    assert!(warnings.contains("region fra"), "{warnings}");
 }
 
 #[tokio::test]

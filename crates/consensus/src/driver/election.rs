@@ -20,8 +20,8 @@ const FAILOVER_SPACING_TICKS: u32 = 2;
 /// would otherwise renew the lease of a dead leader, and cancel the failover.
 const DRAIN_TICKS: u32 = 2;
 
-/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
-/// term that only this voter remembers, different entries would pass as equal when it returns.
+/// An election that rests on an attestation skips a random number of terms. If it repeated a
+/// term that only a silent voter remembers, different entries would pass as equal on its return.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
@@ -34,6 +34,8 @@ pub(super) struct Election {
     grants: Vec<Sender>,
     /// The last candidate whose restored log lacked this member's entries, and its last index.
     refused_restore: Option<(u8, u64)>,
+    /// Whether an operator has attested this member's disk since it last knew a leader.
+    pub is_attested: bool,
 }
 
 /// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
@@ -59,6 +61,7 @@ impl Election {
             campaign: (StateRole::Follower, 0),
             grants: Default::default(),
             refused_restore: None,
+            is_attested: false,
         }
     }
 
@@ -123,8 +126,11 @@ impl<L: LogSource> Consensus<L> {
             return;
         }
         if self.is_only_voter() {
+            if self.evaluate_pre_vote(&[]).is_none() {
+                return;
+            }
             self.run_raft(|raft| raft.become_candidate());
-            if !self.rejoin.is_proven() {
+            if !self.rejoin.is_proven() || self.election.is_attested {
                 self.record_electorate(&[]);
             }
         } else {
@@ -252,13 +258,15 @@ impl<L: LogSource> Consensus<L> {
     /// Follows a successful pre-vote with the vote.
     fn start_vote(&mut self, quorum: PreVoteQuorum) {
         let grants = std::mem::take(&mut self.election.grants);
-        if quorum == PreVoteQuorum::AfterTimeout {
+        if quorum == PreVoteQuorum::Attested {
             let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
             self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
-        if quorum != PreVoteQuorum::Proven {
-            self.record_electorate(&grants);
+        match quorum {
+            PreVoteQuorum::Proven => {}
+            PreVoteQuorum::AllVoters => self.record_electorate(&grants),
+            PreVoteQuorum::Attested => self.record_electorate(&[]),
         }
     }
 

@@ -11,8 +11,7 @@ pub(super) struct Presence(Box<[Option<Contact>; 256]>);
 struct Contact {
     /// The sender of the latest message.
     sender: Sender,
-    /// The arrival of the first and of the latest message from that incarnation.
-    first_tick: u64,
+    /// The arrival of that message.
     last_tick: u64,
     /// Whether the sender's disk is from an earlier group with the same members.
     is_superseded: bool,
@@ -26,10 +25,8 @@ impl Default for Presence {
 
 impl Presence {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
-        let contact = &mut self.0[usize::from(sender.member)];
-        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
-        let first_tick = previous.map_or(tick, |it| it.first_tick);
-        *contact = Some(Contact { sender, first_tick, last_tick: tick, is_superseded: false });
+        self.0[usize::from(sender.member)] =
+            Some(Contact { sender, last_tick: tick, is_superseded: false });
     }
 
     pub fn is_superseded(&self, member: u8) -> bool {
@@ -49,7 +46,7 @@ impl<L: LogSource> Consensus<L> {
         let (incarnation, tick) = (message.incarnation, self.tick_count);
         let sender = Sender { member: from, term: 0, incarnation, trust: Trust::Behind };
         self.presence.0[usize::from(from)] =
-            Some(Contact { sender, first_tick: tick, last_tick: tick, is_superseded: true });
+            Some(Contact { sender, last_tick: tick, is_superseded: true });
     }
 
     pub(super) fn announce_presence(&mut self) {
@@ -74,14 +71,6 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn is_heard_within(&self, peer: u8, max_age_ticks: u64) -> bool {
         let latest = self.presence.0[usize::from(peer)];
         latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
-    }
-
-    /// Returns for how long this member has known the latest incarnation of `member`.
-    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
-        if member == self.config.member {
-            return self.tick_count;
-        }
-        self.presence.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
     }
 
     /// Returns the trust of `member` if it is this member, or was heard from recently.
@@ -109,16 +98,14 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leaderless_wait(&self) -> RejoinWait {
         let get_trust = |member| self.get_reachable_trust(member);
-        let get_proven_trust = |member| {
-            get_trust(member).map(|it| if it == Trust::Proven { it } else { Trust::Behind })
-        };
         let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_trust).collect();
+        let attestation_count = self.count_missing_proven(get_trust);
+        if unreachable.count_members() > 0 && attestation_count > 0 {
+            return RejoinWait::Voters { reachable, unreachable, attestation_count };
+        }
         match self.count_missing(get_trust) {
-            0 if unreachable.count_members() > 0 && self.count_missing(get_proven_trust) > 0 => {
-                RejoinWait::Voters(unreachable)
-            }
             0 => RejoinWait::Election,
             missing_count => RejoinWait::Members { reachable, missing_count },
         }

@@ -2,24 +2,16 @@
 //!
 //! [`QuorumRule`](crate::QuorumRule) survives `tolerated_rollbacks` undetected rollbacks. More can
 //! lose entries that a voter outside the quorum still holds. So an unverified incarnation counts
-//! only in a term whose pre-vote it granted, and a pre-vote that needs it also needs:
-//!
-//! | Time since the candidate first heard that incarnation | Grants of |
-//! |---|---|
-//! | Below `voter_wait_ticks` | All voters |
-//! | Below [`REACHABLE_WAIT_FACTOR`] times that | All reachable voters |
+//! only in a term whose pre-vote it granted, and a pre-vote that needs it also needs every voter.
 //!
 //! A voter refuses a candidate with an older log, so the newest log wins. A voter that is behind
-//! cannot lead, and is not waited for.
+//! cannot lead, and is not waited for. The wait has no timeout, because a silent voter may have the
+//! only current disk.
 
 use bytes::Bytes;
 
 use super::{Consensus, Sender};
-use crate::{LogSource, MemberMask, Resumption, Trust};
-
-/// A voter that starts at the end of the wait needs a wait of its own before it can win. The limit
-/// keeps one that can never win, as behind a one-way partition, from blocking the others.
-const REACHABLE_WAIT_FACTOR: u64 = 3;
+use crate::{LogSource, MemberMask, RecordedVoters, Resumption, Trust};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -33,34 +25,41 @@ pub(super) struct Electorate {
 pub(super) enum PreVoteQuorum {
     Proven,
     AllVoters,
-    /// The wait has expired, so a voter may hold entries and terms that no granting one remembers.
-    AfterTimeout,
+    /// A proven quorum whose candidate was attested. If the statement was false, a voter may hold
+    /// entries and terms that no granting one remembers.
+    Attested,
 }
 
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
-        let is_quorum_after = |min_age_ticks: u64| {
-            let get_trust = |member| {
-                let (_, trust) = self.find_grant(grants, member)?;
-                let is_counted = self.get_incarnation_age_ticks(member) >= min_age_ticks;
-                Some(if trust == Trust::Unverified && !is_counted { Trust::Behind } else { trust })
-            };
-            self.count_missing(get_trust) == 0
-        };
-        let wait_ticks = self.config.rejoin.map_or(0, |it| it.voter_wait_ticks.into());
-        let mut dissenters = self.active_configuration.get_voters().iter().filter(|&voter| {
-            self.find_grant(grants, voter).is_none()
-                && self.get_reachable_trust(voter) != Some(Trust::Behind)
+        let get_trust = |member| Some(self.find_grant(grants, member)?.1);
+        if self.count_missing_proven(get_trust) == 0 {
+            let is_attested = self.election.is_attested;
+            return Some(if is_attested { PreVoteQuorum::Attested } else { PreVoteQuorum::Proven });
+        }
+        let is_unanimous = self.list_required_voters().iter().all(|voter| {
+            get_trust(voter).is_some() || self.get_reachable_trust(voter) == Some(Trust::Behind)
         });
-        if is_quorum_after(u64::MAX) {
-            Some(PreVoteQuorum::Proven)
-        } else if dissenters.clone().next().is_none() {
-            is_quorum_after(0).then_some(PreVoteQuorum::AllVoters)
-        } else {
-            let is_reachable = dissenters.any(|voter| self.get_reachable_trust(voter).is_some());
-            let factor = if is_reachable { REACHABLE_WAIT_FACTOR } else { 1 };
-            is_quorum_after(factor * wait_ticks).then_some(PreVoteQuorum::AfterTimeout)
+        (is_unanimous && self.count_missing(get_trust) == 0).then_some(PreVoteQuorum::AllVoters)
+    }
+
+    /// Like [`Self::count_missing`], but counts unverified members as behind.
+    pub(super) fn count_missing_proven(&self, get_trust: impl Fn(u8) -> Option<Trust>) -> u8 {
+        self.count_missing(|member| {
+            get_trust(member).map(|it| if it == Trust::Proven { it } else { Trust::Behind })
+        })
+    }
+
+    /// Returns the voters that an election without a proven quorum waits for. An old log may lack
+    /// the configuration that added some of them.
+    fn list_required_voters(&self) -> MemberMask {
+        let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
+        match self.config.rejoin.and_then(|it| it.recorded_voters) {
+            Some(RecordedVoters { min_index, voters }) if index < min_index => {
+                self.active_configuration.get_voters() | voters
+            }
+            _ => self.active_configuration.get_voters(),
         }
     }
 
@@ -90,9 +89,9 @@ impl<L: LogSource> Consensus<L> {
         own.or(grant.map(|grant| (grant.incarnation, grant.trust)))
     }
 
-    /// Returns the voters that this member has not heard from recently.
+    /// Returns the required voters that this member has not heard from recently.
     pub(super) fn list_unreachable_voters(&self) -> MemberMask {
-        let voters = self.active_configuration.get_voters().iter();
+        let voters = self.list_required_voters().iter();
         voters.filter(|&voter| self.get_reachable_trust(voter).is_none()).collect()
     }
 

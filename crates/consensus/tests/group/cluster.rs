@@ -43,10 +43,6 @@ impl Options {
             cache_bytes: 16_384,
         }
     }
-
-    pub fn get_voter_wait_ticks(&self) -> u32 {
-        8 * self.election_ticks
-    }
 }
 
 /// Probabilities per message, and per step for syncs.
@@ -350,7 +346,7 @@ impl Cluster {
                 incarnation,
                 marker: *marker,
                 tolerated_rollbacks,
-                voter_wait_ticks: self.options.get_voter_wait_ticks(),
+                recorded_voters: None,
                 disk: origin,
             }),
         };

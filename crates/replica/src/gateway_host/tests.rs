@@ -39,7 +39,15 @@ fn open_host(ports: &RecordingPorts) -> GatewayHost {
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     format_directory(&disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
     let settings = Settings::default();
-    let config = ReplicaConfig { genesis, signer, settings, disk, marker: None, incarnation: 1 };
+    let config = ReplicaConfig {
+        genesis,
+        signer,
+        settings,
+        disk,
+        marker: None,
+        recorded_set: None,
+        incarnation: 1,
+    };
     Replica::open(config, ports.clone()).unwrap().gateway
 }
 

@@ -227,8 +227,15 @@ impl Actor for Node {
 
     fn handle(&mut self, input: NodeInput, ports: &impl Ports) -> io::Result<()> {
         match input {
-            NodeInput::Message(from, _) if self.context.is_suspended => {
+            NodeInput::Message(from, message) if self.context.is_suspended => {
                 self.context.heard_replicas.lock().insert(from);
+                // The repair may need a leader, whose election would otherwise wait for this voter.
+                if let NodeMessage::Consensus(message) = message
+                    && let Some(index) = self.context.repair_commit_index
+                    && let Some(reply) = message.create_abstention(self.context.incarnation, index)
+                {
+                    self.send_message(from, NodeMessage::Consensus(reply), ports);
+                }
             }
             NodeInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);

@@ -167,6 +167,7 @@ impl Region {
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
             marker: machine.ports.marker.borrow().clone(),
+            recorded_set: None,
             incarnation: self.start_count << 32,
         };
         machine.replica = Some(Replica::open(config, machine.ports.clone())?);

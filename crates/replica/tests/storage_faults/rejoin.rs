@@ -122,7 +122,7 @@ fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election(
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     [0, 1].into_iter().for_each(|index| region.start(index));
     region.run_for(3000);
-    assert_waiting(&mut region, 0, "to start or be attested");
+    assert_waiting(&mut region, 0, "waiting for voters [2]");
 
     let sign = |region: &Region, index: usize, incarnation| {
         let reason = format!("replica {index} was not restored");

@@ -2,7 +2,7 @@
 
 use zledger_consensus::LogSource;
 use zledger_storage::{Log, MemoryDisk};
-use zledger_types::{QuarantineKind, ServiceError};
+use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
 
 use crate::damage::{Damage, damage_file, list_segments};
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
@@ -41,8 +41,8 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
     region.check_history();
 }
 
-/// Returns a region in which replicas 2 to 6 have resumed without 200 transfers that the stopped
-/// replicas 0 and 1 have.
+/// Returns a region in which replicas 2 to 6 have resumed on false attestations, without 200
+/// transfers that the stopped replicas 0 and 1 have.
 fn lose_history() -> Region {
     let mut region = Region::create(7, 4);
     let backups = [2, 3].map(|index| (index, region.machines[index].disk.deep_copy()));
@@ -51,7 +51,15 @@ fn lose_history() -> Region {
     region.run_for(2000);
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
-    (2..7).for_each(|index| region.start(index));
+    for index in 2..7 {
+        region.start(index);
+        let (service, reason) = (region.get_service(index), "mistaken".to_owned());
+        let incarnation = service.get_incarnation();
+        let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
+        service
+            .attest_disk(DiskAttestation::new(statement, &region.machines[index].signer))
+            .unwrap();
+    }
     region.wait_for_leader();
     region
 }
@@ -97,4 +105,27 @@ fn late_replica_repairs_its_log_only_from_the_same_history() {
         let reason = region.get_status(0).waiting_for.unwrap();
         assert!(reason.contains("the repair of its log"), "{reason}");
     }
+}
+
+/// The damaged entries were never committed and exist nowhere else, so their repair needs a leader.
+#[test]
+fn election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader() {
+    let mut region = Region::create(5, 4);
+    let leader = usize::from(region.get_status(0).leader.unwrap());
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    let disk = region.machines[leader].disk.clone();
+    let last = read_log(&disk).pop().unwrap();
+    let (mut writer, _) = Log::open(std::sync::Arc::new(disk.clone()), LOG_OPTIONS).unwrap();
+    let segment_count = list_segments(&disk).len();
+    for index in (last.index + 1..).take_while(|_| list_segments(&disk).len() < segment_count + 3) {
+        let payload = vec![1; 1000].into();
+        let entry = zledger_consensus::Entry { index, payload, ..last.clone() };
+        writer.append(&writer.get_hard_state(), &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    drop(writer);
+    damage_file(&disk, &list_segments(&disk)[segment_count], Damage::FlippedBits, 50);
+    region.start_all();
+    region.wait_until("the repair has ended", |region| region.is_ready(leader));
+    region.check_history();
 }
