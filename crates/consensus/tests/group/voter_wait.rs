@@ -1,6 +1,6 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{DiskOrigin, RejoinWait, Resumption};
+use zledger_consensus::{DiskOrigin, RejoinWait, Resumption, Trust};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -48,7 +48,8 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         cluster.start_members(intact);
         cluster.run_ticks(LONG_WAIT_TICKS);
         let unreachable = lost.iter().copied().collect();
-        let expected = RejoinWait::Voters { unreachable, attestation_count: 4 };
+        let reachable = intact.iter().map(|_| Trust::Unverified).collect();
+        let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 4 };
         assert_eq!(cluster.get_status(0).rejoin_wait, (!lost.is_empty()).then_some(expected));
         lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
         cluster.start_members(lost);
