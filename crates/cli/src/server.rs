@@ -8,8 +8,9 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Context;
-use zledger_config::ServerConfig;
+use anyhow::{Context, ensure};
+use jiff::Timestamp;
+use zledger_config::{ServerConfig, read_certificate_expiry};
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
@@ -58,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
+        check_authority_expiry(&config)?;
         zledger_server::check_disk_failure(&config)?;
         return zledger_server::load_identity(&config).map(drop);
     }
@@ -88,10 +90,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+    // Replicas still accept each other, so refusing would turn a restart into an outage.
+    if let Err(error) = check_authority_expiry(config) {
+        tracing::error!("{error:#}");
+    }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
         Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
     }
+}
+
+/// rustls ignores the expiry of a trust anchor, but OpenSSL and Go enforce it.
+fn check_authority_expiry(config: &ServerConfig) -> anyhow::Result<()> {
+    let expiry =
+        Timestamp::from_millisecond(read_certificate_expiry(&config.ca_certificate)? as i64);
+    let expiry = expiry.unwrap_or(Timestamp::MAX);
+    ensure!(
+        Timestamp::now() < expiry,
+        "the certificate authority {} expired at {expiry}, so clients refuse its certificates",
+        config.ca_certificate.display()
+    );
+    Ok(())
 }
 
 /// Runs the same command in place of this process, and returns only on failure. The call is on the

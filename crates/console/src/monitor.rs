@@ -5,13 +5,16 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use jiff::Timestamp;
-use zledger_client::api::Status;
+use zledger_client::api::{ProblemCode, Status};
 use zledger_client::{Client, ClientConfig, Error};
 
 use crate::{Observer, Overview};
 
 /// A replica that needs longer than this for its own status is reported as unreachable.
 const MAX_REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Starts the error of a replica that runs, but refuses the credential.
+pub(crate) const REFUSAL_PREFIX: &str = "Forbidden (HTTP 403): ";
 
 /// A connection to each replica of a ledger.
 pub struct Monitor {
@@ -57,6 +60,9 @@ async fn query_replica(region: &str, client: &Client) -> Result<Status, String> 
         Ok(status) if status.region.as_str() == region => Ok(status),
         Ok(status) => Err(format!("the URL leads to region {}; expected {region}", status.region)),
         Err(Error::Unavailable(cause)) => Err(cause),
+        Err(Error::Refused(problem)) if problem.code == ProblemCode::Forbidden => {
+            Err(format!("{REFUSAL_PREFIX}{}", problem.detail))
+        }
         Err(error) => Err(error.to_string()),
     }
 }

@@ -85,9 +85,12 @@ impl Overview {
 }
 
 fn describe_gap(region: &str, summary: Option<&RegionSummary>) -> Option<String> {
-    let Some(RegionSummary { unlisted_members, .. }) = summary else {
+    let Some(RegionSummary { unlisted_members, refusal, .. }) = summary else {
         return Some(format!("The cluster file has no URL of region {region}."));
     };
+    if let Some(cause) = refusal {
+        return Some(format!("Replicas of {region} refuse this credential: {cause}."));
+    }
     (!unlisted_members.is_empty()).then(|| {
         format!("No URL in the cluster file led to replicas {unlisted_members:?} of {region}.")
     })

@@ -45,7 +45,7 @@ pub fn run(Arguments { replicas, check, options }: Arguments) -> Result<()> {
             overview = monitor.poll_overview().await;
         }
         print_document(options.json, &overview, &format_overview(&overview, replicas))?;
-        ensure!(overview.iter_statuses().next().is_some(), "no replica answered");
+        ensure!(overview.iter_statuses().next().is_some(), "no replica returned its status");
         if check {
             let alerts = BTreeSet::from_iter(overview.notices.iter().map(|notice| notice.alert));
             ensure!(alerts.is_empty(), "these conditions need attention: {alerts:?}");

@@ -14,7 +14,9 @@ use zledger_client::{Client, ClientConfig, Error, Method};
 use zledger_config::{ClusterFile, Credential};
 use zledger_testbed::Isolation;
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, build_transfer, run_command, wait_for_value, wait_until,
+};
 
 /// Has a new key in the directory `name` signed for `role`, and lists it in the cluster file.
 pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) -> Client {
@@ -256,4 +258,32 @@ async fn revocation_ends_an_open_feed_before_its_next_event() {
     }
     assert!(!curl.wait().await.unwrap().success(), "the stream ended as if it were complete");
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn status_with_a_revoked_credential_names_that_and_no_failure_of_the_region() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.run_json("admin credential revoke credentials/bank-1.pem").await;
+    let output = run_command(cluster.get_directory(), "status --credential bank-1").await;
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success() && text.contains("is revoked"), "{text}");
+    assert!(!text.contains("answer") && !text.contains("unreachable or not ready"), "{text}");
+    assert!(text.contains("not checked: Replicas of sg refuse this credential"), "{text}");
+}
+
+#[tokio::test]
+async fn expired_authority_fails_the_check_but_its_replica_starts() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let check = "server --config replicas/sg-0/server.toml --check";
+    cluster.run_text(check).await;
+    let mut openssl = Command::new("openssl");
+    openssl.args(["x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", "0"]);
+    let expired = openssl.current_dir(cluster.get_directory()).output().await.unwrap();
+    assert!(expired.status.success(), "{expired:?}");
+    std::fs::write(cluster.get_directory().join("ca.pem"), expired.stdout).unwrap();
+
+    let message = cluster.run_failing(check).await;
+    assert!(message.contains("ca.pem expired at"), "{message}");
+    cluster.restart_replicas(&cluster.topology.list_replicas()).await;
+    cluster.open_account("sg:1:1", 100).await;
 }
