@@ -10,7 +10,7 @@ use zledger_client::{Client, ClientConfig, Method};
 use zledger_config::{CertificateAuthority, Credential, read_client_identity};
 use zledger_types::{BankId, IssuedCredential, Principal};
 
-use crate::support::{Cluster, StalledConnection, build_transfer};
+use crate::support::{Cluster, build_transfer, raw_connection::StalledConnection};
 
 const READ: (&str, &str) = ("GET", "/v1/accounts/sg:1:1");
 const LOOKUP: (&str, &str) = ("POST", "/v1/accounts/lookup");
@@ -128,4 +128,23 @@ async fn unread_replies_to_batches_and_reads_count_by_their_size() {
     };
     assert!(read(&bank).await.unwrap_err().has_code(ProblemCode::Overloaded));
     read(&pin_client(&cluster, "bank-2")).await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_last_chunk_closes_its_connection_and_a_written_reply_does_not() {
+    let cluster = Cluster::start();
+    let mut finished = StalledConnection::open(&cluster, "bank-1").await;
+    // These replies have no body. Together they exceed the share, unless each returns its permit.
+    for _ in 0..42 {
+        finished.send_requests(("HEAD", "/healthz"), Some(b""), 1000).await.unwrap();
+        assert_eq!(finished.count_successes(1000).await.unwrap(), 1000);
+    }
+    let mut stalled = StalledConnection::open(&cluster, "bank-1").await;
+    stalled.send_requests(READ, Some(b""), 1).await.unwrap();
+    stalled.grant_one_byte().await;
+    stalled.count_successes(1).await.unwrap();
+
+    stalled.count_successes(1).await.unwrap_err();
+    finished.send_requests(("HEAD", "/healthz"), Some(b""), 1).await.unwrap();
+    assert_eq!(finished.count_successes(1).await.unwrap(), 1);
 }

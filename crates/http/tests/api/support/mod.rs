@@ -1,7 +1,7 @@
 //! Two regions of three API servers on loopback, with a cluster file and certificates.
 
 mod backend;
-mod raw_connection;
+pub mod raw_connection;
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +13,6 @@ use std::{
 };
 
 use backend::{MemoryBackend, RegionState};
-pub use raw_connection::StalledConnection;
 use tempfile::TempDir;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use zledger_client::{Client, ClientConfig, api};

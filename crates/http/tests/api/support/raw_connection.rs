@@ -11,8 +11,10 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use super::Cluster;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
+const DATA_FRAME: u8 = 0;
 const HEADERS_FRAME: u8 = 1;
 const SETTINGS_FRAME: u8 = 4;
+const WINDOW_UPDATE_FRAME: u8 = 8;
 const END_STREAM_FLAG: u8 = 1;
 const END_HEADERS_FLAG: u8 = 4;
 /// `:status: 200` in the static table of HPACK.
@@ -67,11 +69,19 @@ impl StalledConnection {
             let mut chunks = body.unwrap_or_default().chunks(16 << 10).peekable();
             while let Some(chunk) = chunks.next() {
                 let flags = if chunks.peek().is_none() { END_STREAM_FLAG } else { 0 };
-                append_frame(&mut output, 0, flags, id, chunk);
+                append_frame(&mut output, DATA_FRAME, flags, id, chunk);
             }
         }
         self.stream.write_all(&output).await?;
         self.stream.flush().await
+    }
+
+    /// Lets the server send one byte of the first reply.
+    pub async fn grant_one_byte(&mut self) {
+        let mut output = Vec::new();
+        append_frame(&mut output, WINDOW_UPDATE_FRAME, 0, 1, &1_u32.to_be_bytes());
+        self.stream.write_all(&output).await.unwrap();
+        self.stream.flush().await.unwrap();
     }
 
     /// Waits for the headers of `count` replies, and returns how many of them have status 200.
