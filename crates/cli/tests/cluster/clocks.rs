@@ -4,10 +4,10 @@ use std::ops::Deref;
 
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
-use zledger_client::StatementQuery;
 use zledger_client::api::{
-    Clock, OutcomeStatus, Reason, StatementPage, TimeSource, TransferRequest,
+    Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource, TransferRequest,
 };
+use zledger_client::{FeedQuery, StatementQuery};
 use zledger_config::MAX_VALIDITY_DAYS;
 use zledger_testbed::ReplicaName;
 
@@ -163,6 +163,38 @@ async fn wrong_clock_of_the_leader_is_reported_and_moves_no_time() {
     }
     cluster.check_time("sg:1:1", "sg:1:2").await;
     cluster.cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn feed_cursor_of_another_block_with_the_same_height_and_time_is_refused() {
+    let cluster = SteppedCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.set_clock_offset(&replicas[0], -STEP_SECONDS);
+    cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
+    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::None).await;
+    let read_feed = async |cursor| {
+        let query = FeedQuery { cursor, ..FeedQuery::default() };
+        cluster.get_client("bank-1").get_events("sg", &query).await.map(|page| page.events)
+    };
+    let write_event = async || {
+        cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+        read_feed(None).await.unwrap().pop().unwrap()
+    };
+    let [other, event] = wait_for_value("two blocks have one time", async || {
+        Some([write_event().await, write_event().await]).filter(|it| it[0].time == it[1].time)
+    })
+    .await;
+    let replace_block_tag = |tag| {
+        let mut parts: Vec<_> = event.cursor.split('-').collect();
+        parts[2] = tag;
+        Some(parts.join("-"))
+    };
+
+    // The cursor that a bank would have if a restore had lost a block at the height of `event`.
+    let lost_cursor = replace_block_tag(other.cursor.split('-').nth(2).unwrap());
+    assert!(read_feed(lost_cursor).await.unwrap_err().has_code(ProblemCode::NotFound));
+    let earlier_release_tag = format!("{:x}", event.time.as_millisecond());
+    assert_eq!(read_feed(replace_block_tag(&earlier_release_tag)).await.unwrap(), []);
 }
 
 #[tokio::test]

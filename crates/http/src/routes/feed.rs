@@ -1,6 +1,10 @@
 //! A bank's event feed.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Extension, extract::State, response::Response};
 use futures_util::future::OptionFuture;
@@ -11,7 +15,9 @@ use tokio::{
 };
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-use zledger_types::{AccountEntry, BankId, FeedPage, Principal, ServiceError};
+use zledger_types::{
+    AccountEntry, BankId, FeedPage, Hash, Principal, ProtocolVersion, ServiceError,
+};
 
 use super::{Caller, Shared};
 use crate::{
@@ -123,11 +129,11 @@ async fn check_position<B: Backend>(
         return Ok(());
     }
     let read = service.backend.read_feed(bank, sequence - 1, 1);
-    let entries = match service.read_queue.run_in_turn(read).await {
-        Err(ServiceError::NotFound(_)) => Vec::new(),
-        result => result?.entries,
+    let page = match service.read_queue.run_in_turn(read).await {
+        Err(ServiceError::NotFound(_)) => FeedPage::default(),
+        result => result?,
     };
-    if entries.first().is_some_and(|entry| FeedPosition::new(entry, sequence) == position) {
+    if position.matches_first_event(&page) {
         return Ok(());
     }
     let detail = format!(
@@ -141,6 +147,8 @@ async fn check_position<B: Backend>(
 /// The entries after `after_sequence`, up to `end`.
 struct EventPage {
     entries: Vec<AccountEntry>,
+    /// Empty while a replica may be unable to read a cursor that has a hash.
+    block_hashes: BTreeMap<u64, Hash>,
     after_sequence: u64,
     end: FeedPosition,
     has_more: bool,
@@ -154,16 +162,18 @@ struct FeedEncoder {
 impl FeedEncoder {
     fn encode_lines(&self, page: EventPage) -> Vec<u8> {
         let mut output = create_page_buffer(page.entries.len());
-        let events = self.renderer.render_events(page.entries, page.after_sequence, &self.cursors);
+        let cursors = self.cursors.with_block_hashes(page.block_hashes);
+        let events = self.renderer.render_events(page.entries, page.after_sequence, &cursors);
         events.for_each(|event| append_json_line(&event, &mut output));
         output
     }
 
     fn encode_document(&self, page: EventPage) -> Vec<u8> {
-        let EventPage { entries, after_sequence, end, has_more } = page;
+        let EventPage { entries, block_hashes, after_sequence, end, has_more } = page;
+        let cursors = self.cursors.with_block_hashes(block_hashes);
         let mut output = create_page_buffer(entries.len());
-        let events = self.renderer.render_events(entries, after_sequence, &self.cursors).collect();
-        let next_cursor = self.cursors.encode(end);
+        let events = self.renderer.render_events(entries, after_sequence, &cursors).collect();
+        let next_cursor = cursors.encode(end);
         append_json_line(&api::FeedPage { events, next_cursor, has_more }, &mut output);
         output
     }
@@ -194,7 +204,7 @@ impl<B: Backend> FeedReader<B> {
             self.started_reads.drain(..).for_each(|read| read.abort());
         }
         // A read can have started before the feed reached its cursor, so a failure is not final.
-        let FeedPage { entries, has_more } =
+        let FeedPage { entries, mut block_hashes, has_more } =
             match OptionFuture::from(self.started_reads.pop_front()).await {
                 Some(Ok(Ok(page))) => page,
                 _ => self.read_page(0).await?,
@@ -204,7 +214,10 @@ impl<B: Backend> FeedReader<B> {
             self.position = FeedPosition::new(entry, after_sequence + entries.len() as u64);
         }
         (self.has_more, self.is_behind) = (has_more, has_more && entries.len() == self.limit);
-        Ok(EventPage { entries, after_sequence, end: self.position, has_more })
+        if self.service.backend.get_administration().protocol_version < ProtocolVersion::V3 {
+            block_hashes.clear();
+        }
+        Ok(EventPage { entries, block_hashes, after_sequence, end: self.position, has_more })
     }
 
     fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {
