@@ -75,7 +75,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let connect = || Administrator::connect(&options, credential, regions, id);
         match command {
             Command::Show => show::run(&connect()?).await,
-            Command::Bank(command) => bank::run(&connect()?, command).await,
+            Command::Bank(command) => bank::run(connect()?, command).await,
             Command::Limits(command) => limits::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,

@@ -1,11 +1,13 @@
 //! `zledger admin bank`: the bank directory, of which each region has a copy.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
+use zledger_client::api::{
+    AccountId, AdminAction, AdminRequest, Bank, Currency, DirectoryChange, OutcomeStatus,
+};
 
 use super::administrator::{Administrator, RegionResult, require_answers};
-use crate::client::output::{format_table, print_document};
+use crate::client::output::{format_status, format_table, print_document, resolve_request_id};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -59,11 +61,12 @@ impl Command {
     }
 }
 
-pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
+pub async fn run(mut administrator: Administrator, command: Command) -> Result<()> {
+    let mut is_new_bank = false;
     let (mut changes, entries): (Vec<_>, _) = match command {
-        Command::List => return list_banks(administrator).await,
+        Command::List => return list_banks(&administrator).await,
         Command::Add { entries, home } => {
-            check_home_region(administrator, entries.bank, &home).await?;
+            is_new_bank = !check_home_region(&administrator, entries.bank, &home).await?;
             (
                 vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
                 entries,
@@ -80,7 +83,31 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
     };
     changes.extend(entries.list_changes()?);
     ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    administrator.apply_action(AdminAction::ChangeDirectory { changes }).await
+    let action = AdminAction::ChangeDirectory { changes };
+    if is_new_bank {
+        let id = *administrator.id.insert(resolve_request_id(administrator.id));
+        apply_in_first_region(&administrator, AdminRequest { id, action: action.clone() }).await?;
+    }
+    administrator.apply_action(action).await
+}
+
+/// Every new bank is added first in the region with the lowest name. Its chain orders concurrent
+/// commands, and only the first home region reaches any other region.
+async fn apply_in_first_region(administrator: &Administrator, request: AdminRequest) -> Result<()> {
+    let session = &administrator.session;
+    let region = session.cluster.regions.keys().min().context("the cluster file has no region")?;
+    let outcome = session.client.send_admin_command(region, &request).await.with_context(|| {
+        format!(
+            "the command is not confirmed in {region}; repeating it with --id {} is safe",
+            request.id
+        )
+    })?;
+    ensure!(
+        outcome.status == OutcomeStatus::Settled,
+        "{region} answered \"{}\", so no other region got the command",
+        format_status(outcome.status, outcome.reason)
+    );
+    Ok(())
 }
 
 impl Entries {
@@ -103,7 +130,8 @@ fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'stati
 }
 
 /// Keeps the regions from disagreeing about a bank that only some of them have added so far.
-async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<()> {
+/// Returns whether any has.
+async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<bool> {
     let session = &administrator.session;
     let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
     let results = futures_util::future::join_all(reads).await;
@@ -118,7 +146,7 @@ async fn check_home_region(administrator: &Administrator, bank: u16, home: &str)
             bail!("cannot check whether {region} has another home region for bank {bank}: {error}");
         }
     }
-    Ok(())
+    Ok(is_added)
 }
 
 async fn list_banks(administrator: &Administrator) -> Result<()> {

@@ -9,7 +9,7 @@ use zledger_testbed::ReplicaName;
 use super::payment::{Payment, format_message};
 use super::{BICS, REGIONS, start_cluster};
 use crate::credentials::create_credential;
-use crate::support::{CURRENCY, TestCluster, build_transfer, wait_until};
+use crate::support::{CURRENCY, TestCluster, build_transfer, run_command, wait_until};
 
 const ACCOUNTS: [&str; 2] = ["sg:900:1", "fra:900:1"];
 
@@ -113,4 +113,25 @@ async fn bank_gets_no_second_home_region_while_the_first_does_not_answer() {
     assert!(output.contains("cannot check whether fra has another home region"), "{output}");
     let directory = cluster.get_client("operator").get_directory("sg").await.unwrap();
     assert!(directory.banks.iter().all(|entry| entry.bank != 900));
+}
+
+#[tokio::test]
+async fn concurrent_commands_give_a_bank_one_home_region() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    for bank in 900..920 {
+        let [first, second] = REGIONS.map(async |home| {
+            let selection = if bank % 2 == 0 { format!(" --region {home}") } else { String::new() };
+            let command = format!("admin bank add {bank} --home {home}{selection}");
+            run_command(cluster.get_directory(), &command).await.status.success()
+        });
+        let (is_first_applied, is_second_applied) = tokio::join!(first, second);
+        let mut homes = Vec::new();
+        for region in REGIONS {
+            let banks = cluster.get_client("operator").get_directory(region).await.unwrap().banks;
+            homes.extend(banks.into_iter().filter(|it| it.bank == bank).map(|it| it.home_region));
+        }
+        homes.dedup();
+        assert_eq!(homes.len(), 1, "bank {bank} has the home regions {homes:?}");
+        assert_ne!(is_first_applied, is_second_applied);
+    }
 }
