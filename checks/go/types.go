@@ -197,6 +197,15 @@ type reference struct {
 	Text    *string
 	Payment *payment `version:"2"`
 	Literal *string  `version:"2"`
+
+	PaymentWithOrigin *paymentWithOrigin `version:"3"`
+}
+
+type paymentWithOrigin struct {
+	Payment       payment
+	Fingerprint   [8]byte
+	SettlementDay *uint32
+	IsFlagged     bool
 }
 
 type payment struct {
@@ -216,6 +225,8 @@ func (r reference) getText() *string {
 	switch {
 	case r.Payment != nil:
 		return &r.Payment.EndToEndID
+	case r.PaymentWithOrigin != nil:
+		return &r.PaymentWithOrigin.Payment.EndToEndID
 	case r.Literal != nil:
 		return r.Literal
 	default:

@@ -1,8 +1,8 @@
 //! The target for ISO 20022 messages.
 
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportContext, ReportSummary, Router, RoutingContext, StatusReport,
-    TransactionReport, parse_message,
+    Body, PaymentStatus, QueryContext, ReportContext, ReportSummary, Router, RoutingContext,
+    StatusReport, TransactionReport, parse_message,
 };
 use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, ProtocolVersion, RegionId, Status};
 
@@ -48,16 +48,18 @@ pub fn translate_message((selector, edits): (u8, Edits)) {
 
 fn answer_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
     let (genesis, sender) = (&FIXTURE.genesis, BankId(1));
+    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
     let payments = match body {
         Body::Payments(payments) => payments,
         Body::StatusQueries(queries) => {
             return queries
                 .into_iter()
-                .map(|query| query.create_report(&[], sender, genesis))
+                .map(|query| {
+                    query.create_report(&[], QueryContext { genesis, directory, bank: sender })
+                })
                 .collect();
         }
     };
-    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
     let router =
         Router::new(RoutingContext { genesis, directory, version, time_ms }, sender).unwrap();
     let reports = payments.into_iter().map(|payment| {

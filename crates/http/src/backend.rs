@@ -5,9 +5,10 @@ use std::{ops::RangeInclusive, sync::Arc};
 use zledger_types::{
     Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
     BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt,
-    ReceiptMode, RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
-    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -57,6 +58,26 @@ pub trait Backend: Send + Sync + 'static {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement>;
+
+    /// Like [`Self::submit`] with shared receipts, but records a new request only while
+    /// `precondition` holds.
+    fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        precondition: Precondition,
+    ) -> impl Reply<Acknowledgement>;
+
+    /// Reads payments of the sender `bank` as far as this replica has executed, which includes
+    /// whatever an earlier linearizable read has seen.
+    fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
+
+    /// Returns those of `ids` under which a reachable region confirms that `bank` has sent a transfer.
+    fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> impl Reply<Vec<TransferId>>;
 
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;

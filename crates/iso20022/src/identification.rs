@@ -4,29 +4,13 @@ use std::borrow::Cow;
 
 use uuid::Uuid;
 use zledger_api::Iso20022Payment;
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId};
+use zledger_types::{
+    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
+};
 
 use crate::digest::Digester;
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
-
-/// What senders put into an id that they do not have, in upper case and without punctuation.
-const PLACEHOLDERS: [&str; 14] = [
-    "NOTPROVIDED",
-    "NOTAVAILABLE",
-    "NOTAPPLICABLE",
-    "NOTSPECIFIED",
-    "NOTUSED",
-    "NONREF",
-    "NOREF",
-    "NOREFERENCE",
-    "NONE",
-    "NULL",
-    "NIL",
-    "NA",
-    "UNKNOWN",
-    "UNDEFINED",
-];
 
 /// The content of `PmtId`. Each text has 1 to 35 characters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,14 +74,6 @@ pub fn convert_payment(payment: Cow<'_, PaymentDetails>) -> Box<Iso20022Payment>
         uetr: payment.uetr.map(Uuid::from_bytes),
         rejection_code: payment.rejection_code,
     })
-}
-
-/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
-/// Transfer ids depend on the result, so it must never change.
-pub(crate) fn is_placeholder(id: &str) -> bool {
-    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
-    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
-    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
 }
 
 fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {

@@ -4,18 +4,32 @@
 //! payment is never booked.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use uuid::Uuid;
-use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentType, TransferId};
+use zledger_types::{
+    MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId, is_placeholder,
+};
 
 use crate::amount::{Decimal, read_amount};
-use crate::digest::{compute_digest, extend_digest};
+use crate::digest::{Content, EncodedElement, Spelling};
 use crate::envelope::Envelope;
-use crate::identification::{derive_fallback_id, is_placeholder, read_id};
+use crate::identification::{derive_fallback_id, read_id};
+use crate::instruction::MessageDetails;
 use crate::party::Party;
+use crate::resend::Resolution;
+use crate::schedule::{parse_day, parse_earliest_time_ms};
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
+
+/// The number of transfer ids, beyond those of its own payments, under which a message is searched
+/// for payments that have no recorded fingerprint: in total, and for one `EndToEndId`.
+const EXTRA_ID_BUDGET: usize = 4096;
+const EXTRA_ID_COUNTS: [usize; 2] = [4, 256];
+
+/// The transfer id of a payment, and its [`Instruction::sibling_ids`].
+type AssignedIds = (TransferId, Option<Arc<[TransferId]>>);
 
 pub(crate) fn read_payments(
     message: &Element,
@@ -29,14 +43,26 @@ pub(crate) fn read_payments(
     let amounts =
         transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
-    let reader = PaymentReader {
-        envelope,
-        payment_type,
-        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
-        group_date: read_id(header, "IntrBkSttlmDt")?,
-        group_terms: Terms::read_group(header, envelope),
+    let group_terms = Terms::read_group(header, envelope);
+    let accounts = group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
+    let creation_time = header.find_text("CreDtTm").unwrap_or_default();
+    let details = MessageDetails {
+        settlement_accounts: accounts.map(|account| account.id.to_string()).collect(),
+        creation_time_ms: creation_time.and_then(parse_earliest_time_ms),
+        duplicate_flag: envelope.duplicate_flag,
+        is_copy: envelope.is_copy,
     };
-    reader.check_group_agents()?;
+    let reader = PaymentReader {
+        message_id,
+        message: Arc::new(details),
+        payment_type,
+        group_agents: [
+            read_group_agent(header, "InstgAgt")?,
+            read_group_agent(header, "InstdAgt")?,
+        ],
+        group_date: read_id(header, "IntrBkSttlmDt")?,
+        group_terms,
+    };
     let all_ids = transactions.iter().map(|it| read_payment_ids(it));
     let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
     let transfer_ids = assign_transfer_ids(&all_ids, payment_type, message_id);
@@ -59,20 +85,26 @@ fn assign_transfer_ids(
     all_ids: &[PaymentIds],
     payment_type: PaymentType,
     message_id: &str,
-) -> Vec<TransferId> {
-    let mut transfer_ids: Vec<_> =
-        all_ids.iter().map(|it| it.derive_transfer_id(payment_type)).collect();
-    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| transfer_ids[it].is_none()).collect();
+) -> Vec<AssignedIds> {
+    let own_ids = all_ids.iter().map(|ids| Some((ids.derive_transfer_id(payment_type)?, None)));
+    let mut assigned_ids: Vec<_> = own_ids.collect();
+    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| assigned_ids[it].is_none()).collect();
     indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
-    let mut repeat_counts = HashMap::new();
+    let mut groups = HashMap::<_, Vec<_>>::new();
     for index in indexes {
         let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
-        let count = repeat_counts.entry(end_to_end_id).or_default();
-        transfer_ids[index] =
-            Some(derive_fallback_id(payment_type, message_id, end_to_end_id, *count));
-        *count += 1;
+        groups.entry(end_to_end_id).or_default().push(index);
     }
-    transfer_ids.into_iter().flatten().collect()
+    for (end_to_end_id, indexes) in &groups {
+        let [min_count, max_count] = EXTRA_ID_COUNTS;
+        let id_count = indexes.len() + (EXTRA_ID_BUDGET / groups.len()).clamp(min_count, max_count);
+        let derive_id = |count| derive_fallback_id(payment_type, message_id, end_to_end_id, count);
+        let sibling_ids: Arc<[_]> = (0..id_count).map(derive_id).collect();
+        for (&index, &id) in indexes.iter().zip(&*sibling_ids) {
+            assigned_ids[index] = Some((id, Some(sibling_ids.clone())));
+        }
+    }
+    assigned_ids.into_iter().flatten().collect()
 }
 
 /// The ledger would take a second payment with one id for a resend, and report it as settled too.
@@ -128,93 +160,99 @@ fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReas
     Ok(())
 }
 
+/// Every transaction hashes the group's agents, so their size multiplies the work.
+fn read_group_agent<'a>(
+    header: &'a Element,
+    name: &str,
+) -> Result<Option<(&'a Element, EncodedElement)>, StatusReason> {
+    const MAX_AGENT_BYTES: usize = 4096;
+    let agent = header.find_element(name)?;
+    if agent.is_some_and(|agent| agent.compute_size() > MAX_AGENT_BYTES) {
+        let detail = format!("GrpHdr/{name} exceeds {MAX_AGENT_BYTES} bytes");
+        return Err(ReasonCode::InvalidFileFormat.with_detail(detail));
+    }
+    Ok(agent.map(|agent| (agent, EncodedElement::new(agent))))
+}
+
 struct PaymentReader<'a> {
-    envelope: &'a Envelope<'a>,
+    message_id: &'a str,
+    message: Arc<MessageDetails>,
     payment_type: PaymentType,
     /// The instructing and instructed agents of transactions that name none.
-    group_agents: [Option<&'a Element>; 2],
+    group_agents: [Option<(&'a Element, EncodedElement)>; 2],
     /// The settlement date of transactions that have none.
     group_date: Option<String>,
     group_terms: Result<Terms, StatusReason>,
 }
 
 impl PaymentReader<'_> {
-    /// Every transaction hashes the group's agents, so their size multiplies the work.
-    fn check_group_agents(&self) -> Result<(), StatusReason> {
-        const MAX_AGENT_BYTES: usize = 4096;
-        let mut agents = self.group_agents.into_iter().flatten();
-        agents.find(|agent| agent.compute_size() > MAX_AGENT_BYTES).map_or(Ok(()), |agent| {
-            let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
-            Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-        })
-    }
-
     /// A structural error rejects the whole message, and an invalid amount only its payment.
     fn read_payment(
         &self,
         transaction: &Element,
         ids: PaymentIds,
-        id: TransferId,
+        (id, sibling_ids): AssignedIds,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
-        let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
-        let instructing_agent = transaction.find_element("InstgAgt")?.or(self.group_agents[0]);
-        let instructed_agent = transaction.find_element("InstdAgt")?.or(self.group_agents[1]);
-        let debtor = Party::read_debtor(transaction, instructing_agent)?;
-        let creditor = Party::read_creditor(transaction, instructed_agent)?;
-        let agents = [instructing_agent, instructed_agent];
-        // A UETR is unique forever. A bank may use its other ids again on another day.
+        let mut agents =
+            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
+        let mut inherited_agents = Vec::new();
+        for (agent, group_agent) in agents.iter_mut().zip(&self.group_agents) {
+            if let (None, Some((element, encoded))) = (&agent, group_agent) {
+                *agent = Some(element);
+                inherited_agents.push(encoded.clone());
+            }
+        }
+        let debtor = Party::read_debtor(transaction, agents[0])?;
+        let creditor = Party::read_creditor(transaction, agents[1])?;
         let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
-        let date = date.filter(|_| ids.uetr.is_none());
-        let hash_content = |id| compute_digest(id, &end_to_end_id, transaction, agents, date);
-        let summary_digest = hash_content(id);
-        let placeholder_key =
-            ids.derive_placeholder_id(payment_type).map(|id| (id, hash_content(id)));
-        let has_own_id = ids.derive_transfer_id(payment_type).is_some();
-        // Without any other id, `InstrId` is all that tells two equal payments apart.
-        let instruction_id =
-            ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
-        let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-        let digest =
-            extend_digest(summary_digest, accounts.map(|it| it.id.as_str()).chain(instruction_id));
         let terms = self.group_terms.as_ref().map_err(Clone::clone);
         let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
-        let instruction = amount.map(|(amount, currency)| Instruction {
-            id,
-            amount,
-            currency,
-            debtor,
-            creditor,
-            terms: terms.and_then(|terms| terms.add_transaction(transaction)),
-            duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
-            id_without_uetr: (self.envelope.duplicate_flag)
-                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
-            details: PaymentDetails {
-                payment_type,
-                end_to_end_id,
-                instruction_id: ids.instruction_id.clone(),
-                transaction_id: ids.transaction_id.clone(),
-                uetr: ids.uetr.map(Uuid::into_bytes),
-                digest,
-                rejection_code: None,
-            },
-            summary_digest,
-            placeholder_key,
+        let instruction = amount.map(|(amount, currency)| {
+            let content = Content::new(transaction, inherited_agents.into_iter());
+            let mut instruction = Instruction {
+                id,
+                amount,
+                currency,
+                debtor,
+                creditor,
+                terms: terms.and_then(|terms| terms.add_transaction(transaction)),
+                details: PaymentDetails {
+                    payment_type,
+                    end_to_end_id: ids.end_to_end_id.clone().unwrap_or_default(),
+                    instruction_id: ids.instruction_id.clone(),
+                    transaction_id: ids.transaction_id.clone(),
+                    uetr: ids.uetr.map(Uuid::into_bytes),
+                    digest: Default::default(),
+                    rejection_code: None,
+                    origin: None,
+                    summary: None,
+                },
+                origin: PaymentOrigin {
+                    fingerprint: self.compute_fingerprint(&ids, &content),
+                    settlement_day: date.and_then(parse_day),
+                    is_flagged: self.message.duplicate_flag.is_some(),
+                },
+                content,
+                settlement_date: date.map(str::to_owned),
+                message: self.message.clone(),
+                sibling_ids,
+                id_without_uetr: ids.derive_id_without_uetr(payment_type),
+                placeholder_id: ids.derive_placeholder_id(payment_type),
+                resolution: Resolution::New(id),
+            };
+            instruction.resolution = instruction.check_message().unwrap_or(Resolution::New(id));
+            instruction
         });
         Ok(Payment { ids, instruction })
     }
 
-    /// Without its own id, a payment's original may be recorded under any other `MsgId`.
-    fn check_duplicate_flags(&self, has_own_id: bool) -> Result<(), StatusReason> {
-        match self.envelope.duplicate_flag {
-            Some(flag) if !has_own_id => Err(ReasonCode::Duplication.with_detail(format!(
-                "{flag} is set, and without a UETR or TxId only MsgId identifies the original, which \
-                 may have settled; this copy is not paid. Query the original with its MsgId"
-            ))),
-            _ if self.envelope.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
-                "CpyDplct marks the message as a copy for information, and no original is recorded",
-            )),
-            _ => Ok(()),
-        }
+    fn compute_fingerprint(&self, ids: &PaymentIds, content: &Content) -> [u8; 8] {
+        let end_to_end_id = ids.end_to_end_id.as_deref().unwrap_or_default();
+        let instruction_id =
+            ids.instruction_id.as_deref().filter(|_| is_placeholder(end_to_end_id));
+        let type_name = self.payment_type.as_str();
+        let texts = [type_name, self.message_id, end_to_end_id, instruction_id.unwrap_or_default()];
+        content.compute_digest(TransferId([0; 16]), texts, Spelling::New)
     }
 }

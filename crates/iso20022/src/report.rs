@@ -113,12 +113,14 @@ fn write_transaction(
     writer.write_optional_text("OrgnlUETR", ids.uetr.map(String::from).as_deref());
     writer.write_text("TxSts", status.get_code());
     let received = record.as_ref().map(|record| &record.transfer).filter(|_| *is_received);
-    match (status.get_reason(), received) {
-        (None, Some(transfer)) => {
-            let detail = format!("an incoming payment from bank {}", transfer.debit_account.bank());
-            writer.write_text("StsRsnInf/AddtlInf", &detail);
+    let note =
+        received.map(|it| format!("an incoming payment from bank {}", it.debit_account.bank()));
+    match (status.get_reason(), note) {
+        (None, Some(note)) => writer.write_text("StsRsnInf/AddtlInf", &note),
+        (Some(StatusReason { code, detail }), Some(note)) => {
+            write_reason(writer, Some(&code.with_detail(format!("{note}; {detail}"))));
         }
-        (reason, _) => write_reason(writer, reason),
+        (reason, None) => write_reason(writer, reason),
     }
     let transfer_id = transfer_id.map(|id| Uuid::from(id).simple().to_string());
     writer.write_optional_text("ClrSysRef", transfer_id.as_deref());

@@ -10,6 +10,7 @@ use zledger_api::{
     Direction, EntryKind, Reason, StatementEncoder, StatementEntry, StatementLine,
     StatementSummary, StatementTotals,
 };
+use zledger_types::PaymentDetails;
 
 use crate::identification::{hash_ids, is_uetr};
 use crate::xml::XmlWriter;
@@ -129,8 +130,13 @@ fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
     let payment = entry.iso20022.as_ref();
     writer.write_element("Refs", |writer| {
         writer.write_optional_text("InstrId", payment.and_then(|it| it.instruction_id.as_deref()));
-        writer
-            .write_optional_text("EndToEndId", payment.and_then(|it| it.end_to_end_id.as_deref()));
+        // Release 0.1 wrote all that a summary has of the id, and a closed statement never changes.
+        let end_to_end_id = payment.and_then(|it| it.end_to_end_id.clone()).or_else(|| {
+            let summary =
+                PaymentDetails::parse_summary(entry.id.into(), payment.and(text)?)?.summary?;
+            Some(summary.end_to_end_prefix).filter(|id| !id.is_empty())
+        });
+        writer.write_optional_text("EndToEndId", end_to_end_id.as_deref());
         let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
         writer.write_optional_text("UETR", uetr.filter(is_uetr).map(String::from).as_deref());
         writer.write_optional_text("TxId", payment.and_then(|it| it.transaction_id.as_deref()));

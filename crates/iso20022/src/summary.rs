@@ -11,7 +11,7 @@ use crate::xml::{Element, parse_document};
 use crate::{Body, MessageError, ReasonCode, StatusReason, parse_message};
 
 /// The rejections that can follow from a message alone, and so have no record.
-const UNRECORDED_CODES: [&str; 6] = ["AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
+const UNRECORDED_CODES: [&str; 7] = ["AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
 
 /// What a client reads from a report.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use zledger_storage::LogRepair;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountId, BankId, CertifiedHead, EventProof, Lane, ProtocolVersion, RegionId, RemoteAccount,
-    RequestKey,
+    RequestKey, TransferId,
 };
 
 use crate::context::Context;
@@ -36,7 +36,7 @@ pub struct Address {
 }
 
 /// A read of data that the caller lacks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// Reads the mirror of an account at this readable checkpoint or a later one.
     ReadMirror(AccountId, u64),
@@ -55,6 +55,8 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
+    /// Selects the ids under which the bank has sent a transfer from the callee's region.
+    FindUsedIds(BankId, Vec<TransferId>),
 }
 
 /// The answer to a [`Call`].
@@ -70,12 +72,14 @@ pub enum CallResult {
     Steps(Vec<EventProof>),
     /// See [`Call::ReadMemberVersions`].
     MemberVersions(MemberVersions),
+    /// See [`Call::FindUsedIds`].
+    UsedIds(Vec<TransferId>),
 }
 
 impl Call {
     /// Answers from this replica's own data.
-    pub(crate) fn answer(self, context: &Context) -> io::Result<CallResult> {
-        Ok(match self {
+    pub(crate) fn answer(&self, context: &Context) -> io::Result<CallResult> {
+        Ok(match *self {
             Self::ReadMirror(id, checkpoint) => context
                 .mirror
                 .read(id, checkpoint)?
@@ -85,6 +89,14 @@ impl Call {
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
             ),
+            Self::FindUsedIds(bank, ref ids) => {
+                let keys: Vec<_> = ids.iter().map(|&id| RequestKey { bank, id }).collect();
+                let (mut reader, mut used_ids) = (HistoryReader::new(&context.history), Vec::new());
+                reader.find_events(Side::Source, &keys, |_, _, event| {
+                    used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
+                })?;
+                CallResult::UsedIds(used_ids)
+            }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -127,6 +139,9 @@ impl CallMessage {
             }
             Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
                 ProtocolVersion::V2
+            }
+            Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
+                ProtocolVersion::V3
             }
         }
     }
@@ -233,9 +248,12 @@ impl CallHost {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(call @ Call::ProveSteps { key, .. }) => {
+            Body::Call(
+                call @ (Call::ProveSteps { key: RequestKey { bank, .. }, .. }
+                | Call::FindUsedIds(bank, _)),
+            ) => {
                 let job = Job::Answer { caller: from, id, call };
-                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
+                if self.jobs.push((from.region, bank), job, 1).is_err() {
                     self.send_result(from, id, CallResult::Unavailable, ports);
                 }
             }

@@ -23,6 +23,10 @@ impl PeerVersions {
         };
     }
 
+    pub fn get_version(&self, replica: u8) -> Option<ProtocolVersion> {
+        self.0.lock().get(&replica).copied()
+    }
+
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {
         let versions = self.0.lock();
         set.members.keys().map(|replica| (*replica, versions.get(replica).copied())).collect()

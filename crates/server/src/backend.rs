@@ -8,9 +8,10 @@ use zledger_replica::{Ports, Service};
 use zledger_types::{
     Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
     BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt,
-    ReceiptMode, RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError,
-    SignedStatement, StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -63,6 +64,27 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement> {
         self.service.submit(credential, requests, mode)
+    }
+
+    fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        precondition: Precondition,
+    ) -> impl Reply<Acknowledgement> {
+        self.service.submit_conditionally(credential, requests, ReceiptMode::Shared, precondition)
+    }
+
+    fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords> {
+        self.service.find_payments(bank, lookup)
+    }
+
+    async fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        Ok(self.service.find_remotely_used_ids(bank, ids).await)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

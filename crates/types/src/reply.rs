@@ -220,4 +220,8 @@ pub enum ServiceError {
     /// Nothing was changed, because the sender has reached a limit (HTTP 429).
     #[error("{}", .0.detail)]
     Limited(crate::LimitRefusal),
+    /// Nothing was changed, because the write's [`Precondition`](crate::Precondition) no longer
+    /// holds (HTTP 503).
+    #[error("{0}")]
+    PreconditionFailed(String),
 }

@@ -1,7 +1,10 @@
 """A pacs.002 is accepted only with the receipts of its own payments."""
 
+import json
 import re
+import ssl
 from pathlib import Path
+from urllib.request import urlopen
 from uuid import uuid4
 
 import pytest
@@ -55,3 +58,28 @@ def test_changed_report_or_message_is_not_proven(cluster: LocalCluster) -> None:
         parse_status_report(without_evidence), lambda it: bank.get_transfer("sg", it)
     )
     assert completed.transactions == report.transactions
+
+
+def test_copy_and_flagged_payment_are_verified(cluster: LocalCluster) -> None:
+    bank, message = cluster.create_client("bank-1"), build_message(cluster)
+    for flag, expected in [
+        (b"<CpyDplct>COPY</CpyDplct>", ("RJCT", "AG03")),
+        (b"<PssblDplct>true</PssblDplct>", ("ACSC", None)),
+    ]:
+        flagged = message.replace(b"</GrpHdr>", flag + b"</GrpHdr>")
+        [payment] = bank.submit_iso20022("sg", flagged).transactions
+        assert (payment.status, payment.reason) == expected
+
+
+def test_rejected_payment_has_accounts_that_openapi_allows(cluster: LocalCluster) -> None:
+    bank, config = cluster.create_client("bank-1"), Config.load(cluster.directory, "bank-1")
+    date = b"<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt></GrpHdr>"
+    report = bank.submit_iso20022("sg", build_message(cluster).replace(b"</GrpHdr>", date))
+    [payment] = report.transactions
+    assert payment.reason == "DT04"
+    assert payment.transfer_id is not None
+    context = ssl.create_default_context(cafile=config.ca_certificate)
+    context.load_cert_chain(config.certificate, config.key)
+    with urlopen(f"{config.regions['sg'][0]}/openapi.json", context=context) as reply:
+        pattern = json.load(reply)["components"]["schemas"]["AccountId"]["pattern"]
+    assert re.search(pattern, bank.get_transfer("sg", payment.transfer_id).credit_account)

@@ -136,6 +136,31 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn submit_conditionally(
+        &self,
+        _: zledger_types::CredentialId,
+        _: Vec<Request>,
+        _: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
+        refuse_request()
+    }
+
+    async fn find_payments(
+        &self,
+        _: BankId,
+        _: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        refuse_request()
+    }
+
+    async fn find_remotely_used_ids(
+        &self,
+        _: BankId,
+        _: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        refuse_request()
+    }
+
     async fn read_accounts(&self, _: Vec<AccountId>) -> Answer<Vec<Option<Account>>> {
         refuse_request()
     }

@@ -2,6 +2,8 @@
 
 mod new_bank;
 pub mod payment;
+mod queries;
+mod resends;
 mod semantics;
 mod statements;
 

@@ -60,7 +60,7 @@ fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
     ]
 }
 
-/// The references of protocol version 2.
+/// The references of protocol versions 2 and 3.
 fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
     let payment = PaymentDetails {
         payment_type: PaymentType::Institution,
@@ -70,6 +70,8 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         uetr: Some([0x4b; 16]),
         digest: [0xd1; 8],
         rejection_code: Some("DT04".to_owned()),
+        origin: None,
+        summary: None,
     };
     let describe_reference = |(name, reference): (_, Reference)| {
         let transfer = Transfer { reference: Some(reference.into()), ..transfer.clone() };
@@ -77,7 +79,14 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
     };
     let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
-    let references = [("payment", Reference::Payment(payment.into())), ("literal", literal)];
+    let origin =
+        PaymentOrigin { fingerprint: [0xf1; 8], settlement_day: Some(20_827), is_flagged: true };
+    let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
+    let references = [
+        ("payment", Reference::Payment(payment.into())),
+        ("literal", literal),
+        ("payment with origin", Reference::Payment(with_origin.into())),
+    ];
     references.map(describe_reference).into()
 }
 

@@ -1,5 +1,6 @@
 //! Messages in, transfers and reports out.
 
+mod chain;
 mod directory;
 mod forms;
 mod identity;

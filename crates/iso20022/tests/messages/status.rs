@@ -5,7 +5,7 @@ use uuid::Uuid;
 use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
 };
-use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
+use zledger_types::{Position, Reason, RegionId, Status, Transfer, TransferRecord};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
@@ -31,7 +31,7 @@ fn answer_query(content: &str, settled: &[Transfer]) -> String {
         |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
     let records: Vec<_> = matches.map(create_record).collect();
     let records = Vec::from_iter(&records);
-    format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
+    format_status(&query.create_report(&records, Ledger::new().get_query_context()).status)
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn a_report_keeps_text_and_has_a_group_status() {
         let query = parse_query("<OrgnlTxId>&lt;a&gt; &amp; b</OrgnlTxId>");
         zledger_iso20022::TransactionReport {
             status,
-            ..query.create_report(&[], BankId(1), genesis)
+            ..query.create_report(&[], Ledger::new().get_query_context())
         }
     };
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
@@ -145,7 +145,7 @@ fn a_query_for_a_whole_message_is_not_rejected() {
                    </OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf></FIToFIPmtStsReq>";
     let body = parse_message(message.as_bytes()).unwrap().body;
     let Ok(Body::StatusQueries(mut queries)) = body else { panic!("{body:?}") };
-    let report = queries.remove(0).create_report(&[], BankId(1), &Ledger::new().genesis);
+    let report = queries.remove(0).create_report(&[], Ledger::new().get_query_context());
     assert_eq!(format_status(&report.status), "PDNG NARR");
 }
 
@@ -190,7 +190,7 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
             TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
         let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
         let reports =
-            (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
+            (0..count).map(|_| query().create_report(&[&record], ledger.get_query_context()));
         let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
         let report =
             StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };

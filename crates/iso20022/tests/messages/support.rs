@@ -2,7 +2,8 @@
 
 use jiff::Timestamp;
 use zledger_iso20022::{
-    Body, Instruction, Payment, PaymentStatus, Router, RoutingContext, StatusReason, parse_message,
+    Body, Instruction, Payment, PaymentStatus, QueryContext, Router, RoutingContext, StatusReason,
+    parse_message,
 };
 use zledger_types::{
     BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Region,
@@ -43,6 +44,10 @@ impl Ledger {
 
     pub fn apply(&mut self, change: DirectoryChange) {
         self.directory.apply(&self.genesis, &change).unwrap();
+    }
+
+    pub fn get_query_context(&self) -> QueryContext<'_> {
+        QueryContext { genesis: &self.genesis, directory: &self.directory, bank: BankId(1) }
     }
 
     /// Returns the transfer that bank 1 would submit.

@@ -1,8 +1,12 @@
 //! What each protocol version stores, and resends of what an earlier one stored.
 
-use zledger_iso20022::adopt_placeholder_record;
-use zledger_types::{ProtocolVersion, Transfer};
+use zledger_api::{
+    Direction, EntryKind, Position, StatementEncoder, StatementEntry, StatementLine,
+};
+use zledger_iso20022::{Camt053Encoder, convert_payment, resolve_payments};
+use zledger_types::{PaymentRecords, ProtocolVersion, RegionId, Transfer};
 
+use crate::chain::Chain;
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_transaction,
     get_resend_status, parse_instruction, parse_payments,
@@ -56,25 +60,167 @@ fn a_summary_is_the_original_of_a_resend_whatever_the_rules_are_now() {
     assert_eq!(get_resend_status(&edit_message(&[("Erika", "Max")]), &original), "RJCT AM05");
 }
 
-#[test]
-fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
-    let replace_uetr = |ids| format_transaction().replace(&format!("<UETR>{UETR}</UETR>"), ids);
-    let (placeholder, without_id) = (replace_uetr("<TxId>NOTPROVIDED</TxId>"), replace_uetr(""));
-    let message = format_message(&[placeholder.clone(), without_id.clone(), placeholder]);
-    // What release 0.1 recorded for the first payment.
-    let original = Transfer {
+fn replace_uetr(ids: &str) -> String {
+    format_transaction().replace(&format!("<UETR>{UETR}</UETR>"), ids)
+}
+
+/// Returns what release 0.1 recorded for [`format_transaction`] with only `TxId` `NOTPROVIDED`.
+fn create_placeholder_transfer() -> Transfer {
+    Transfer {
         id: "1645a717-0722-87cc-9d31-26913a0ea276".parse::<uuid::Uuid>().unwrap().into(),
         reference: Some("E-1 [pacs.008 digest=084e4a751f1abe8f]".into()),
         ..Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap())
+    }
+}
+
+/// Returns a chain that left version 1 at the time of [`Ledger::new`].
+fn create_upgraded_chain(transfer: Transfer) -> Chain {
+    let activation_time_ms = Some(Ledger::new().time.as_millisecond() as u64);
+    let mut chain = Chain { activation_time_ms, ..Chain::default() };
+    chain.record_transfer(transfer);
+    chain
+}
+
+#[test]
+fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
+    let placeholder = replace_uetr("<TxId>NOTPROVIDED</TxId>");
+    let other = placeholder.replace("Erika", "Max");
+    let message = format_message(&[placeholder, replace_uetr(""), other]);
+    for creation_time in ["2026-03-01T10:00:00", "2026-03-02T12:00:00Z"] {
+        let mut chain = create_upgraded_chain(create_placeholder_transfer());
+        let message = message.replace("2026-03-01T10:00:00", creation_time);
+        for _ in 0..2 {
+            assert_eq!(
+                chain.submit_message(&Ledger::new(), &message),
+                "PDNG NARR, ACSC, RJCT AM05"
+            );
+            assert_eq!(chain.count_settled(), 2);
+        }
+    }
+}
+
+#[test]
+fn a_placeholder_payment_settles_only_if_release_0_1_cannot_have_rejected_it() {
+    let message = format_message(&[replace_uetr("<TxId>NOTPROVIDED</TxId>").replace("E-1", "E-2")]);
+    for (creation_time, expected) in [
+        ("2026-03-02T11:59:59Z", "RJCT AM05"),
+        ("2026-03-02T19:00:00", "RJCT AM05"),
+        ("", "RJCT AM05"),
+        ("2026-03-02T12:00:00Z", "ACSC"),
+        ("2026-03-03T02:00:00", "ACSC"),
+    ] {
+        let mut chain = create_upgraded_chain(create_placeholder_transfer());
+        let message = message.replace("2026-03-01T10:00:00", creation_time);
+        assert_eq!(chain.submit_message(&Ledger::new(), &message), expected, "{creation_time}");
+    }
+}
+
+#[test]
+fn version_1_rejects_a_placeholder_under_the_id_that_release_0_1_would_pay() {
+    let (mut chain, message) =
+        (Chain::default(), format_message(&[replace_uetr("<TxId>NOTPROVIDED</TxId>")]));
+    for ledger in [create_version_1_ledger(), create_version_1_ledger(), Ledger::new()] {
+        assert_eq!(chain.submit_message(&ledger, &message), "RJCT FF01");
+    }
+    let get_key = |transfer: &Transfer| (transfer.id, transfer.get_payment().unwrap().digest);
+    let keys = Vec::from_iter(chain.records.iter().map(|record| get_key(&record.transfer)));
+    assert_eq!(keys, [get_key(&create_placeholder_transfer())]);
+}
+
+/// Returns pairs of payments that have one transfer id, and differ only in another id.
+fn list_colliding_messages() -> [[String; 2]; 2] {
+    let without_ids = format_message(&[replace_uetr("").replace("E-1", "NOTPROVIDED")]);
+    let with_uetr = edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]);
+    [[without_ids.replace("I-1", "I-2"), without_ids], [with_uetr.replace("T-1", "T-2"), with_uetr]]
+}
+
+#[test]
+fn every_version_tells_payments_apart_by_their_second_id() {
+    for version in ProtocolVersion::list_supported() {
+        for [first, second] in list_colliding_messages() {
+            let (ledger, mut chain) = (Ledger { version, ..Ledger::new() }, Chain::default());
+            let statuses = [&first, &second, &first].map(|it| chain.submit_message(&ledger, it));
+            assert_eq!(statuses, ["ACSC", "RJCT AM05", "ACSC"], "{version} {first}");
+        }
+    }
+}
+
+/// A known issue: the summaries of releases 0.1 and 0.2 have no trace of these ids.
+#[test]
+#[should_panic(expected = "an unpaid payment is reported as settled")]
+fn an_earlier_summary_tells_payments_apart_by_their_second_id() {
+    let [[first, second], _] = list_colliding_messages();
+    let mut transfer =
+        create_version_1_ledger().create_transfer(&parse_instruction(first).unwrap());
+    let (summary, _) = transfer.get_reference_text().unwrap().split_once(" id=").unwrap();
+    transfer.reference = Some(format!("{summary}]").into());
+    let status = create_upgraded_chain(transfer).submit_message(&Ledger::new(), &second);
+    assert_ne!(status, "ACSC", "an unpaid payment is reported as settled");
+}
+
+#[test]
+fn a_record_of_any_version_is_not_paid_again_under_other_ids() {
+    let latest = Ledger { version: ProtocolVersion::LATEST, ..Ledger::new() };
+    let add_flag = |transaction| {
+        format_message(&[transaction]).replace("</GrpHdr>", "<PssblDplct>1</PssblDplct></GrpHdr>")
     };
-    let list_ids = |message: &str| {
-        let mut payments = parse_payments(message).unwrap();
-        adopt_placeholder_record(&mut payments, &original);
-        let ids = payments.into_iter().map(|it| it.instruction.map(|it| it.id));
-        Vec::from_iter(ids.map(|id| id.map_err(|reason| reason.code.as_str())))
+    let with_both = format_transaction().replace("<UETR>", "<TxId>T-1</TxId><UETR>");
+    let (with_transaction_id, without_ids) = (replace_uetr("<TxId>T-1</TxId>"), replace_uetr(""));
+    let invalid = without_ids.replace("12.50", "0").replace("I-1", "I-0");
+    let pairs = [
+        (vec![with_both.clone()], add_flag(with_transaction_id.clone())),
+        (vec![with_transaction_id], add_flag(with_both.clone())),
+        (vec![without_ids.clone()], add_flag(with_both)),
+        (vec![invalid, without_ids.clone()], format_message(&[without_ids])),
+    ];
+    for version in ProtocolVersion::list_supported() {
+        for ((original, resend), id) in pairs.iter().flat_map(|it| [(it, "E-1"), (it, "NONREF")]) {
+            let (ledger, mut chain) = (Ledger { version, ..Ledger::new() }, Chain::default());
+            chain.submit_message(&ledger, &format_message(original).replace("E-1", id));
+            chain.submit_message(&latest, &resend.replace("E-1", id));
+            assert_eq!(chain.count_settled(), 1, "{version} {id} {resend}");
+        }
+    }
+}
+
+#[test]
+fn a_resend_does_not_depend_on_the_time() {
+    let message =
+        edit_message(&[("<ChrgBr>", "<XpryDtTm>2026-03-02T13:00:00Z</XpryDtTm><ChrgBr>")]);
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    chain.submit_message(&ledger, &message);
+    let by_id = [(chain.records[0].transfer.id, chain.records)].into();
+    let mut payments = parse_payments(&message).unwrap();
+    let records = PaymentRecords { by_id, ..PaymentRecords::default() };
+    resolve_payments(&mut payments, &records, RegionId(0), ledger.version);
+    let instructions = [parse_instruction(&message), payments.remove(0).instruction];
+    assert_eq!(
+        instructions.map(|it| it.unwrap().has_same_schedule_at([0, 1 << 42])),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
+    let (id, end_to_end_id) = (UETR.parse::<uuid::Uuid>().unwrap(), "\u{652f}".repeat(20));
+    let text = format!("{end_to_end_id} [pacs.008 digest={:016} uetr={UETR}]", 0);
+    let reference = zledger_types::Reference::Text(text.as_str().into());
+    let entry = StatementEntry {
+        number: 1,
+        kind: EntryKind::Credit,
+        direction: Direction::Credit,
+        time: Ledger::new().time,
+        original_time: None,
+        position: Position { region: "sg".into(), height: 1, index: 0 },
+        id,
+        counterparty: Some("sg:1:10".into()),
+        amount: "1.00".into(),
+        balance: "1.00".into(),
+        reference: Some(text),
+        iso20022: reference.get_payment(id.into()).map(convert_payment),
+        reason: None,
     };
-    let fallback_id = parse_instruction(format_message(&[without_id])).unwrap().id;
-    assert_eq!(list_ids(&message), [Ok(original.id), Ok(fallback_id), Err("AM05")]);
-    let other_ids = list_ids(&message.replace("Erika", "Max"));
-    assert!(other_ids.iter().all(|id| id.is_ok_and(|id| id != original.id)), "{other_ids:?}");
+    let mut output = Vec::new();
+    Camt053Encoder::new(entry.time).encode_line(&StatementLine::Entry(entry), &mut output);
+    assert!(String::from_utf8(output).unwrap().contains(&format!("<EndToEndId>{end_to_end_id}<")));
 }

@@ -56,10 +56,11 @@ impl Model {
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
-        let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
+        let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
+        let view = Ledger::new(genesis.clone(), HOME).get_view();
         Self {
             rng: SmallRng::seed_from_u64(1),
-            history: History::new(log, files, index, &[0; 16], usize::MAX, view),
+            history: History::new(genesis, log, files, index, &[0; 16], usize::MAX, view),
             disk,
             entries: Vec::new(),
             channels: Default::default(),

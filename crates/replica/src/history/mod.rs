@@ -7,6 +7,7 @@ mod block;
 mod event_path;
 mod files;
 mod outcomes;
+mod payments;
 mod reader;
 mod resolutions;
 mod scan;
@@ -21,7 +22,7 @@ use siphasher::sip::SipHasher13;
 use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
+use zledger_types::{Checkpoint, Event, Genesis, Hash, Position, RegionView, RequestKey};
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block};
@@ -55,9 +56,11 @@ struct BlockCache {
 pub(crate) struct History {
     pub log: LogReader,
     pub files: Files,
-    /// Maps the keyed hash of a side and a request key to the position of its first event.
+    /// Maps the keyed hash of a side and a request key to the position of its first event, and
+    /// that of a secondary key to the position of each of its events.
     pub index: Index,
     index_hasher: SipHasher13,
+    genesis: Arc<Genesis>,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
@@ -69,6 +72,7 @@ pub(crate) struct History {
 impl History {
     /// `files` end at `view.height`.
     pub fn new(
+        genesis: Arc<Genesis>,
         log: LogReader,
         files: Files,
         index: Index,
@@ -77,6 +81,7 @@ impl History {
         view: RegionView,
     ) -> Self {
         Self {
+            genesis,
             log,
             files,
             index,
@@ -191,10 +196,11 @@ impl History {
                     let resolution = Resolution { position, is_refund: true };
                     resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
                 }
-                event => pairs.extend(
-                    Side::get_key(&event)
-                        .map(|(side, key)| (self.hash_key(side, key), pack_position(position))),
-                ),
+                event => {
+                    let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
+                    let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
+                    pairs.extend(hashes.map(|hash| (hash, pack_position(position))));
+                }
             }
         });
         self.index.insert(block.height(), &pairs);

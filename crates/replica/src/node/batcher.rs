@@ -222,8 +222,9 @@ impl Batcher {
             let height = height + index as u64;
             for part in parts {
                 let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
-                let result =
-                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
+                let result = admitted.and_then(|it| {
+                    self.assign_positions(header.origin, it, height, &mut blocks[index])
+                });
                 answers.extend(self.intake.record_result(header, height, result));
             }
         }
@@ -243,13 +244,16 @@ impl Batcher {
 
     fn assign_positions(
         &mut self,
+        origin: Origin,
         submission: Submission,
         height: u64,
         block: &mut Block,
     ) -> Result<AssignedPositions, SubmitError> {
         let is_member_command = submission.is_member_command();
-        let Submission { covered_height, requests } = submission;
+        let has_conflict = self.keys.has_guarded_key(origin, &submission);
+        let Submission { covered_height, requests, .. } = submission;
         if covered_height < self.keys.floor_height()
+            || has_conflict
             || (is_member_command && covered_height < self.member_command_height)
         {
             return Err(SubmitError::StaleLookup);
@@ -265,6 +269,9 @@ impl Batcher {
                 // A replica that has not executed a revocation may still accept the credential.
                 if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
                     self.keys.raise_floor(height);
+                }
+                if let Request::Transfer(transfer) = &request {
+                    self.keys.record_payment(origin, transfer, height);
                 }
                 block.requests.push(request);
             }

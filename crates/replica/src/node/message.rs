@@ -1,8 +1,11 @@
 //! The node's inputs, and the messages between the nodes of one region.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
+    Command, DiskAttestation, LimitRefusal, PaymentKey, Position, ProtocolVersion,
+    ReplicaSignature, Request,
 };
 
 use super::MembershipInput;
@@ -58,10 +61,13 @@ pub struct Leadership {
 
 /// Requests whose keys are not in the chain up to `covered_height`, and whose sender's credential
 /// is not revoked up to there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
     pub(crate) covered_height: u64,
     pub(crate) requests: Vec<Request>,
+    /// The sender's secondary keys that no other submission may have above `covered_height`.
+    #[serde(skip)]
+    pub(crate) guarded_keys: Arc<[PaymentKey]>,
 }
 
 /// The positions that the leader assigned to a submission.
@@ -80,7 +86,7 @@ pub enum SubmitError {
     NoLeader,
     /// The bank's share of the leader's queue is full.
     Overloaded,
-    /// The leader cannot check all keys above `covered_height`.
+    /// The leader cannot check all keys above `covered_height`, or has proposed a guarded one.
     StaleLookup,
     /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
@@ -110,6 +116,17 @@ pub enum NodeMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
+    /// A `Forward` whose submission has guarded keys.
+    GuardedForward {
+        /// The sender's term.
+        term: u64,
+        /// Identifies the submission at the sender.
+        submission_id: u64,
+        /// The requests.
+        submission: Submission,
+        /// The guarded keys, which the encoding of `submission` lacks.
+        keys: Vec<PaymentKey>,
+    },
 }
 
 impl NodeMessage {
@@ -118,6 +135,10 @@ impl NodeMessage {
             Self::Consensus(message) => find_entry_version(message.get_entries()),
             Self::Forward { submission, .. } => {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
+            }
+            Self::GuardedForward { submission, .. } => {
+                let versions = submission.requests.iter().map(Request::get_version);
+                ProtocolVersion::find_highest(versions).max(ProtocolVersion::V3)
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,

@@ -120,6 +120,11 @@ impl Node {
             NodeMessage::Answer(submission_id, answer) => {
                 self.submissions.handle_answer(submission_id, answer)
             }
+            NodeMessage::GuardedForward { term, submission_id, mut submission, keys } => {
+                submission.guarded_keys = keys.into();
+                let message = NodeMessage::Forward { term, submission_id, submission };
+                self.handle_message(from, message, ports);
+            }
             NodeMessage::Forward { term, submission_id, submission } => {
                 self.fanout.record_submission(from, ports.now().monotonic_us);
                 let result = match &mut self.leader_state {

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::Status;
-use zledger_types::Now;
 use zledger_types::encoding::Format;
+use zledger_types::{Now, ProtocolVersion};
 
 use super::{Node, NodeMessage, SubmitError};
 use crate::Ports;
@@ -21,7 +21,14 @@ impl Node {
                 self.submissions.handle_answer(submission_id, Err(SubmitError::StaleLookup));
                 continue;
             }
-            let message = NodeMessage::Forward { term: status.term, submission_id, submission };
+            // A leader of an earlier release knows no secondary keys.
+            let version = self.context.peer_versions.get_version(leader);
+            let (term, keys) = (status.term, submission.guarded_keys.to_vec());
+            let message = if keys.is_empty() || version.is_some_and(|it| it < ProtocolVersion::V3) {
+                NodeMessage::Forward { term, submission_id, submission }
+            } else {
+                NodeMessage::GuardedForward { term, submission_id, submission, keys }
+            };
             self.send_message(leader, message, ports);
         }
     }

@@ -5,17 +5,19 @@ use std::io;
 use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{
-    Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
-    TransferId, TransferRecord,
+    Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, ProtocolVersion,
+    Receipt, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
 };
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::HistoryReader;
-use crate::{ExecutorInput, Ports};
+use crate::{CallInput, ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
 const HOLDER_TIMEOUT_US: u64 = 500_000;
+/// How long a flagged payment waits for the other regions. It covers a route through a third one.
+const USED_ID_TIMEOUT_US: u64 = 1_000_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
@@ -93,6 +95,53 @@ impl<P: Ports> Service<P> {
             .await
     }
 
+    /// Reads payments of the sender `bank` as far as this replica has executed, which includes
+    /// whatever an earlier linearizable read has seen.
+    pub async fn find_payments(
+        &self,
+        bank: BankId,
+        lookup: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        let item_count = lookup.ids.len() + lookup.keys.len();
+        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
+            .await
+    }
+
+    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
+    /// A region that is cut off or does not answer in time confirms none, because local payments
+    /// must settle without it.
+    pub async fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> Vec<TransferId> {
+        let (view, mut receivers) = (self.context.history.get_view(), Vec::new());
+        for region in self.context.genesis.region_ids() {
+            let peer = &view.peers[region.index()];
+            let is_reachable = peer.link.mode != LinkMode::Autonomous && peer.alarm.is_none();
+            let has_call = view.administration.protocol_version >= ProtocolVersion::V3;
+            if region != self.context.region() && is_reachable && has_call {
+                let (to, (reply, receiver)) =
+                    (Address { region, replica: None }, oneshot::channel());
+                let call = Call::FindUsedIds(bank, ids.clone());
+                self.ports.send(CallInput::Start {
+                    to,
+                    call,
+                    timeout_us: USED_ID_TIMEOUT_US,
+                    reply,
+                });
+                receivers.push(receiver);
+            }
+        }
+        let mut used_ids = Vec::new();
+        for receiver in receivers {
+            if let Ok(CallResult::UsedIds(ids)) = receiver.await {
+                used_ids.extend(ids);
+            }
+        }
+        used_ids
+    }
+
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     pub async fn create_receipt(
         &self,
@@ -132,9 +181,7 @@ fn find_transfers(
 ) -> io::Result<Vec<Vec<TransferRecord>>> {
     let mut records = vec![Vec::new(); keys.len()];
     for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        let transfer = event.get_transfer().expect("only transfers are found").clone();
-        let status = reader.get_status(&event)?;
-        records[key_index].push(TransferRecord { transfer, status, position });
+        records[key_index].extend(reader.create_record(position, &event)?);
     }
     Ok(records)
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use futures_channel::oneshot;
 use zledger_types::{
     Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
-    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+    Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
@@ -27,6 +27,17 @@ impl<P: Ports> Service<P> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
+        self.submit_conditionally(credential, requests, mode, Precondition::default()).await
+    }
+
+    /// Like [`Self::submit`], but records a new request only while `precondition` holds.
+    pub async fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+        precondition: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
         let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
@@ -36,6 +47,7 @@ impl<P: Ports> Service<P> {
                     credential,
                     bank,
                     &requests,
+                    &precondition,
                     &mut loaded_blocks,
                     &mut may_be_recorded,
                 )
@@ -55,6 +67,7 @@ impl<P: Ports> Service<P> {
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
             | ServiceError::Stopped(cause)
             | ServiceError::Unsupported(cause)
+            | ServiceError::PreconditionFailed(cause)
             | ServiceError::Revoked(cause)
                 if may_be_recorded =>
             {
@@ -71,6 +84,7 @@ impl<P: Ports> Service<P> {
         credential: CredentialId,
         bank: BankId,
         requests: &[Request],
+        precondition: &Precondition,
         loaded_blocks: &mut Vec<LoadedBlock>,
         may_be_recorded: &mut bool,
     ) -> Result<(Vec<Position>, bool), ServiceError> {
@@ -85,9 +99,10 @@ impl<P: Ports> Service<P> {
                     .then(|| look_up(requests, reader))
                     .transpose()
             });
-            let Some((known, submission)) = lookup.await? else {
+            let Some((known, mut submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
+            self.apply_precondition(bank, precondition, &mut submission)?;
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
             self.check_own_history(&submission.requests)?;
@@ -136,6 +151,23 @@ impl<P: Ports> Service<P> {
                 }
             }
         }
+    }
+
+    /// Checks `precondition` up to at least the lookup of `submission`. The leader checks the rest.
+    fn apply_precondition(
+        &self,
+        bank: BankId,
+        precondition: &Precondition,
+        submission: &mut Submission,
+    ) -> Result<(), ServiceError> {
+        submission.guarded_keys = precondition.keys.clone();
+        let is_met = precondition.keys.is_empty()
+            || submission.requests.is_empty()
+            || self.read_history(precondition.keys.len(), |reader| {
+                reader.meets_precondition(bank, precondition)
+            })?;
+        let cause = "payments with the same ids were recorded meanwhile";
+        is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
     }
 
     /// Refuses all but an operator's commands once the region is known to have lost or forked its
@@ -277,5 +309,5 @@ fn look_up(
     })?;
     let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
     let requests = unknown.map(|(request, _)| request.clone()).collect();
-    Ok((known, Submission { covered_height: reader.height(), requests }))
+    Ok((known, Submission { covered_height: reader.height(), requests, ..Submission::default() }))
 }

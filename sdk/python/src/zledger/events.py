@@ -94,10 +94,10 @@ class EventDecoder:
     def _read_reference(self) -> str | None:
         """Return the text of a reference, which for a payment is its `EndToEndId`."""
         reader = self._reader
-        kind = reader.read_variant((None, "text", "payment", "literal"))
+        kind = reader.read_variant((None, "text", "payment", "literal", "payment_with_origin"))
         if kind in ("payment", "literal"):
             reader.raise_version(2)
-        if kind != "payment":
+        if kind in (None, "text", "literal"):
             return reader.read_text() if kind else None
         message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
         self._payment = Iso20022Payment(
@@ -108,6 +108,11 @@ class EventDecoder:
             uetr=reader.read_optional(self._read_id),
             rejection_code=self._read_rejection_code(),
         )
+        if kind == "payment_with_origin":
+            reader.raise_version(3)
+            _fingerprint = reader.read_bytes(8)
+            _settlement_day = reader.read_optional(reader.read_integer)
+            _is_flagged = reader.read_boolean()
         return end_to_end_id
 
     def _read_rejection_code(self) -> str | None:

@@ -20,7 +20,7 @@ STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
 # The statuses that have no record, and so no receipt.
 UNRECORDED_CODES = {
     "PDNG": {"AG09", "NARR"},
-    "RJCT": {"AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
+    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
 }
 XML_WHITESPACE = " \t\r\n"
 

@@ -204,6 +204,35 @@ impl Backend for MemoryBackend {
         self.record_requests(requests)
     }
 
+    async fn submit_conditionally(
+        &self,
+        _: zledger_types::CredentialId,
+        _: Vec<Request>,
+        _: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
+        Err(ServiceError::Unsupported("this backend has no secondary keys".to_owned()))
+    }
+
+    async fn find_payments(
+        &self,
+        bank: BankId,
+        lookup: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        let records = self.read_transfers(bank, lookup.ids.clone()).await?;
+        Ok(PaymentRecords {
+            by_id: lookup.ids.into_iter().zip(records).collect(),
+            ..PaymentRecords::default()
+        })
+    }
+
+    async fn find_remotely_used_ids(
+        &self,
+        _: BankId,
+        _: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        Ok(Vec::new())
+    }
+
     async fn read_accounts(
         &self,
         ids: Vec<AccountId>,

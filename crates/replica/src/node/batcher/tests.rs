@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, CredentialId, MemberChange, TransferId,
+    AccountId, AdminAction, AdminRequest, Alarm, AlarmKind, Amount, BankId, CredentialId,
+    MemberChange, Transfer, TransferId,
 };
 
 use super::*;
@@ -33,7 +34,8 @@ fn build_round(
 ) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
     let mut batcher = create_batcher();
     for (requests, submission_id) in submissions.into_iter().zip(0..) {
-        let submission = Submission { covered_height: LAST_HEIGHT, requests };
+        let submission =
+            Submission { covered_height: LAST_HEIGHT, requests, ..Submission::default() };
         batcher.push_submission((0, submission_id), submission, NOW).unwrap();
     }
     let (blocks, mut answers) = batcher.build_round(LAST_HEIGHT + 1, NOW);
@@ -81,7 +83,8 @@ fn alarm_refuses_the_submissions_that_were_checked_before_it() {
     batcher.push_command(Command::Control(Control::RaiseAlarm(alarm.into())));
     // In the alarm's round, in the next one, and after the alarm's execution.
     for (covered_height, height) in [(9, 10), (9, 11), (10, 12)] {
-        let submission = Submission { covered_height, requests: create_requests(0..1) };
+        let submission =
+            Submission { covered_height, requests: create_requests(0..1), ..Submission::default() };
         batcher.push_submission((0, height), submission, NOW).unwrap();
         let (blocks, _) = batcher.build_round(height, NOW);
         assert_eq!(blocks[0].requests.len(), usize::from(covered_height > LAST_HEIGHT));
@@ -96,9 +99,45 @@ fn second_copy_of_a_refused_submission_is_not_ordered() {
         [((1, 7), 0, 0), ((1, 7), LAST_HEIGHT, 0), ((2, 7), LAST_HEIGHT, 1), ((1, 1 << 40), 12, 1)]
     {
         let id = origin.0 + 2 * u8::from(origin.1 > 7);
-        let submission = Submission { covered_height, requests: create_requests(id..id + 1) };
+        let submission = Submission {
+            covered_height,
+            requests: create_requests(id..id + 1),
+            ..Submission::default()
+        };
         _ = batcher.push_submission(origin, submission, NOW);
         let (blocks, _) = batcher.build_round(13, NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "{origin:?}");
+    }
+}
+
+#[test]
+fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
+    let create_submission = |bank, number: u8, covered_height, is_guarded| {
+        let account = AccountId::new(RegionId(0), BankId(bank), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([0x80 + number; 16]),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: Some("E [pacs.008 digest=0123456789abcdef]".into()),
+            deadline_ms: None,
+        };
+        let guarded_keys =
+            transfer.list_payment_keys().into_iter().filter(|_| is_guarded).collect();
+        Submission { covered_height, requests: vec![Request::Transfer(transfer)], guarded_keys }
+    };
+    let mut batcher = create_batcher();
+    for (number, (bank, covered_height, is_guarded, expected_count)) in (0..).zip([
+        (1, LAST_HEIGHT, true, 1),
+        (1, LAST_HEIGHT, true, 0),
+        (2, LAST_HEIGHT, true, 1),
+        (1, LAST_HEIGHT + 1, true, 1),
+        (1, LAST_HEIGHT, false, 1),
+    ]) {
+        let submission = create_submission(bank, number, covered_height, is_guarded);
+        batcher.push_submission((0, number.into()), submission, NOW).unwrap();
+        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
+        assert_eq!(blocks[0].requests.len(), expected_count, "submission {number}");
     }
 }

@@ -31,7 +31,7 @@ impl Leader {
 
     fn submit(&mut self, covered_height: u64, requests: Vec<Request>) -> Result<(), SubmitError> {
         self.submission_count += 1;
-        let submission = Submission { covered_height, requests };
+        let submission = Submission { covered_height, requests, ..Submission::default() };
         self.intake.push_submission((0, self.submission_count), submission, self.now)
     }
 

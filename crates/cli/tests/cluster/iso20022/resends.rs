@@ -1,0 +1,263 @@
+//! A payment is paid once, whichever ids its resend has and whichever of the two arrives first.
+
+use futures_util::future::join_all;
+use zledger_client::api::Uuid;
+use zledger_iso20022::ReportSummary;
+use zledger_testbed::ReplicaName;
+
+use super::payment::send_message;
+use super::{BICS, start_cluster};
+use crate::support::{CURRENCY, TestCluster, wait_until};
+
+/// Returns a payment of 1 yen from bank 1 to bank 2. `ids` has words such as `TxId=T-1`, and the
+/// word `UETR` stands for a new one.
+pub fn format_transaction(ids: &str) -> String {
+    let format_id = |word: &str| {
+        let uetr = Uuid::new_v4().to_string();
+        let (name, value) = word.split_once('=').unwrap_or((word, &uetr));
+        format!("<{name}>{value}</{name}>")
+    };
+    format!(
+        "<CdtTrfTxInf><PmtId>{}</PmtId><IntrBkSttlmAmt Ccy='{CURRENCY}'>1</IntrBkSttlmAmt>{}{}\
+         <Cdtr><Nm>Erika</Nm></Cdtr></CdtTrfTxInf>",
+        String::from_iter(ids.split_whitespace().map(format_id)),
+        format_agent("DbtrAgt", BICS[0]),
+        format_agent("CdtrAgt", BICS[1]),
+    )
+}
+
+pub fn format_agent(name: &str, bic: &str) -> String {
+    format!("<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>")
+}
+
+pub fn format_account(name: &str, id: &str) -> String {
+    format!("<{name}><Id><Othr><Id>{id}</Id></Othr></Id></{name}>")
+}
+
+pub fn format_group(message_id: &str, transactions: &[&str]) -> String {
+    format!(
+        "<FIToFICstmrCdtTrf><GrpHdr><MsgId>{message_id}</MsgId><NbOfTxs>{}</NbOfTxs></GrpHdr>{}\
+         </FIToFICstmrCdtTrf>",
+        transactions.len(),
+        transactions.concat()
+    )
+}
+
+pub fn format_payment(message_id: &str, ids: &str) -> String {
+    format_group(message_id, &[&format_transaction(ids)])
+}
+
+fn add_flag(message: &str) -> String {
+    format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{message}</E>")
+}
+
+/// Sends `message` from bank 1, and returns its statuses.
+pub async fn submit_text(cluster: &TestCluster, message: &str) -> String {
+    send_message(cluster.get_client("bank-1"), message.to_owned()).await.unwrap().join(", ")
+}
+
+/// Returns an original and its flagged resend for each way of dropping, adding or replacing an id.
+fn list_changed_resends(prefix: &str) -> Vec<[String; 2]> {
+    let changes = [
+        ["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=#"],
+        ["EndToEndId=# TxId=#", "EndToEndId=# TxId=# UETR"],
+        ["EndToEndId=#", "EndToEndId=# UETR"],
+        ["EndToEndId=#", "EndToEndId=# TxId=#"],
+        ["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=# UETR"],
+        ["EndToEndId=# UETR", "EndToEndId=# UETR"],
+        ["EndToEndId=# TxId=#", "EndToEndId=# TxId=#B"],
+        ["EndToEndId=NOTPROVIDED InstrId=# UETR", "EndToEndId=NOTPROVIDED InstrId=# UETR"],
+    ];
+    let format_pair = |(index, ids): (usize, [&str; 2])| {
+        let name = format!("{prefix}-{index}");
+        let [original, resend] = ids.map(|ids| format_payment(&name, &ids.replace('#', &name)));
+        [original, add_flag(&resend)]
+    };
+    changes.into_iter().enumerate().map(format_pair).collect()
+}
+
+#[tokio::test]
+async fn flagged_resend_with_other_ids_is_paid_once_in_either_order() {
+    let (cluster, mut balance) = (start_cluster(1).await, 1000);
+    let reversed = list_changed_resends("B").into_iter().map(|[first, second]| [second, first]);
+    for [first, second] in list_changed_resends("A").into_iter().chain(reversed) {
+        for _ in 0..2 {
+            assert_eq!(submit_text(&cluster, &first).await, "ACSC", "{first}");
+            assert_eq!(submit_text(&cluster, &second).await, "RJCT AM05", "{second}");
+        }
+        balance += 1;
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (balance, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn flagged_resend_that_races_with_its_original_is_paid_once() {
+    let (cluster, mut balance) = (start_cluster(3).await, 1000);
+    let create_client =
+        |index| cluster.pin_client("bank-1", &ReplicaName::new("sg", index)).with_retries(true);
+    let clients = [0, 1, 2].map(create_client);
+    for round in 0..6 {
+        for pair in list_changed_resends(&format!("R{round}")) {
+            let sends = (0..2).map(|it| send_message(&clients[(round + it) % 3], pair[it].clone()));
+            let mut statuses =
+                Vec::from_iter(join_all(sends).await.into_iter().flat_map(Result::unwrap));
+            statuses.sort();
+            assert_eq!(statuses, ["ACSC", "RJCT AM05"], "{pair:?}");
+            balance += 1;
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (balance, 0));
+}
+
+#[tokio::test]
+async fn distinct_payments_settle_although_they_share_ids() {
+    let cluster = start_cluster(1).await;
+    let messages = Vec::from_iter((0..20).map(|_| format_payment("M", "EndToEndId=E TxId=T UETR")));
+    assert_eq!(join_all(messages.iter().map(|it| submit_text(&cluster, it))).await, ["ACSC"; 20]);
+    for message in [
+        format_payment("M-1", "EndToEndId=RENT InstrId=1"),
+        format_payment("M-2", "EndToEndId=RENT InstrId=1"),
+        add_flag(&format_payment("M-3", "EndToEndId=WAGE InstrId=1 UETR")),
+        format_payment("M-4", "EndToEndId=WAGE InstrId=1 UETR"),
+        add_flag(&format_payment("M-5", "EndToEndId=WAGE UETR").replace("Erika", "Max")),
+        format_payment("M-6", "EndToEndId=NOTPROVIDED UETR"),
+        add_flag(&format_payment("M-7", "EndToEndId=NOTPROVIDED UETR")),
+    ] {
+        assert_eq!(submit_text(&cluster, &message).await, "ACSC", "{message}");
+    }
+    // A flagged resend completes a message of which only the first payments were recorded.
+    let transactions = Vec::from_iter((0..30).map(|_| format_transaction("EndToEndId=BATCH UETR")));
+    let transactions = Vec::from_iter(transactions.iter().map(String::as_str));
+    submit_text(&cluster, &format_group("M-8", &transactions[..20])).await;
+    submit_text(&cluster, &add_flag(&format_group("M-8", &transactions))).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1057, 0));
+}
+
+#[tokio::test]
+async fn flagged_resend_of_a_rejected_payment_is_not_paid() {
+    let cluster = start_cluster(1).await;
+    let format_large_payment = |ids| format_payment("M", ids).replace(">1</Intr", ">1001</Intr");
+    let original = format_large_payment("EndToEndId=E TxId=T");
+    assert_eq!(submit_text(&cluster, &original).await, "RJCT AM04");
+    cluster.fund_accounts(&["sg:1:1".into()], 1).await;
+    let [resend, correction] = ["EndToEndId=E TxId=T UETR"; 2].map(format_large_payment);
+    assert_eq!(submit_text(&cluster, &add_flag(&resend)).await, "RJCT AM05");
+    assert_eq!(submit_text(&cluster, &correction).await, "ACSC");
+}
+
+#[tokio::test]
+async fn edited_message_pays_each_of_its_payments_once() {
+    let cluster = start_cluster(1).await;
+    for (message_id, [first, second], invalid_count) in [
+        ("M-1", ["EndToEndId=NOTPROVIDED InstrId=1", "EndToEndId=NOTPROVIDED InstrId=2"], 1),
+        ("M-2", ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"], 1),
+        ("M-3", ["EndToEndId=NOTPROVIDED"; 2], 1),
+        ("M-4", ["EndToEndId=NOTPROVIDED"; 2], 500),
+    ] {
+        let first = &*format_transaction(first).replace("Erika", "Max");
+        let (second, invalid) =
+            (&*format_transaction(second), first.replace(">1</Intr", ">0.5</Intr"));
+        let original = [vec![&*invalid; invalid_count], vec![second]].concat();
+        let statuses = submit_text(&cluster, &format_group(message_id, &original)).await;
+        assert!(statuses.ends_with("RJCT AM12, ACSC"), "{statuses}");
+        let (start, _) = cluster.get_balances("sg:2:1").await;
+        for (transactions, increase) in
+            [(&[second][..], 0), (&[second, first], 1), (&[first, second], 1), (&[second], 1)]
+        {
+            let statuses = submit_text(&cluster, &format_group(message_id, transactions)).await;
+            assert_eq!(statuses, vec!["ACSC"; transactions.len()].join(", "), "{message_id}");
+            assert_eq!(cluster.get_balances("sg:2:1").await.0, start + increase, "{message_id}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn region_that_has_credited_a_payment_does_not_pay_it_again() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 10).await;
+    let [original, other] = ["EndToEndId=E TxId=T UETR", "EndToEndId=E TxId=T"]
+        .map(|ids| format_payment("M", ids).replace(BICS[1], BICS[2]));
+    wait_until("the payment settles", async || submit_text(&cluster, &original).await == "ACSC")
+        .await;
+    for resend in [original, add_flag(&other)] {
+        let resend = resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+        let report = cluster.get_client("bank-1").send_iso20022("fra", resend).await.unwrap();
+        let reason = ReportSummary::parse(&report).unwrap().transactions.remove(0).reason;
+        assert_eq!(reason.as_deref(), Some("AM05"));
+    }
+    assert_eq!(cluster.get_balances("fra:3:1").await, (1001, 0));
+}
+
+#[tokio::test]
+async fn resend_may_have_another_schema_version_but_no_other_transaction_id() {
+    let cluster = start_cluster(1).await;
+    let organization = "<Id><OrgId><AnyBIC>DDDDDEFF</AnyBIC></OrgId></Id></Cdtr>";
+    for (index, ids) in
+        ["EndToEndId=E TxId=T-1 UETR", "EndToEndId=F TxId=T-1 UETR"].iter().enumerate()
+    {
+        let new = format_payment("M", ids).replace("</Cdtr>", organization);
+        let versions = [new.replace("BICFI>", "BIC>").replace("AnyBIC>", "BICOrBEI>"), new];
+        assert_eq!(submit_text(&cluster, &versions[index]).await, "ACSC");
+        assert_eq!(
+            submit_text(&cluster, &versions[index].replace("T-1", "T-2")).await,
+            "RJCT AM05"
+        );
+        assert_eq!(submit_text(&cluster, &versions[1 - index]).await, "ACSC");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1002, 0));
+}
+
+#[tokio::test]
+async fn malformed_message_copy_and_advice_leave_their_id_unused() {
+    let cluster = start_cluster(1).await;
+    let (customer, institution) = ("FIToFICstmrCdtTrf", "FICdtTrf");
+    for (message_name, ids, addition, expected) in [
+        (customer, "EndToEndId=A UETR", "<SttlmInf/><SttlmInf/>", "RJCT FF01"),
+        (customer, "EndToEndId=B UETR", "<SttlmTmReq>12:00:00</SttlmTmReq>", "RJCT FF01"),
+        (customer, "EndToEndId=C UETR", "<CpyDplct>COPY</CpyDplct>", "RJCT AG03"),
+        (customer, "EndToEndId=D", "<CpyDplct>CODU</CpyDplct>", "RJCT AM05"),
+        (
+            institution,
+            "EndToEndId=E UETR",
+            "<SttlmInf><SttlmMtd>COVE</SttlmMtd></SttlmInf>",
+            "RJCT AG03",
+        ),
+    ] {
+        let message = format_payment("M", ids).replace(customer, message_name);
+        let other = message.replace("</GrpHdr>", &format!("{addition}</GrpHdr>"));
+        assert_eq!(submit_text(&cluster, &other).await, expected, "{addition}");
+        assert_eq!(submit_text(&cluster, &message).await, "ACSC", "{addition}");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1005, 0));
+}
+
+/// Pays within `sg`, and returns the status of a flagged resend that debits an account in `fra`.
+async fn resend_to_other_region(cluster: &TestCluster) -> String {
+    let original = format_payment("M", &format!("EndToEndId={} UETR", Uuid::new_v4().simple()));
+    assert_eq!(submit_text(cluster, &original).await, "ACSC");
+    let resend = add_flag(&original).replace(BICS[1], BICS[2]);
+    let resend = resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+    let report = cluster.get_client("bank-1").send_iso20022("fra", resend).await.unwrap();
+    let summary = ReportSummary::parse(&report).unwrap().transactions.remove(0);
+    summary.reason.unwrap_or(summary.status)
+}
+
+#[tokio::test]
+async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 100_000).await;
+    cluster.fund_accounts(&["sg:1:1".into()], 100_000).await;
+    wait_until("sg answers in time", async || resend_to_other_region(&cluster).await == "AM05")
+        .await;
+}
+
+/// A known issue: each region must settle without the other.
+#[tokio::test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+async fn disconnected_regions_pay_one_uetr_once() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 1).await;
+    cluster.controller.cut(Some(super::REGIONS), false).await.unwrap();
+    assert_ne!(resend_to_other_region(&cluster).await, "ACSC", "one UETR is paid in two regions");
+}

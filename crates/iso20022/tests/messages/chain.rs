@@ -1,0 +1,59 @@
+//! The records of bank 1 in memory, to which messages are submitted under any protocol version.
+
+use zledger_iso20022::{create_lookup, resolve_payments};
+use zledger_types::{
+    BankId, PaymentRecords, Position, Reason, RegionId, Status, Transfer, TransferRecord,
+};
+
+use crate::support::{Ledger, format_status, parse_payments};
+
+#[derive(Default)]
+pub struct Chain {
+    pub records: Vec<TransferRecord>,
+    pub activation_time_ms: Option<u64>,
+}
+
+impl Chain {
+    /// Returns the record under the id of `transfer`, which is added if there is none.
+    pub fn record_transfer(&mut self, transfer: Transfer) -> TransferRecord {
+        if let Some(record) = self.records.iter().find(|it| it.transfer.id == transfer.id) {
+            return record.clone();
+        }
+        let status = match transfer.credit_account.bank() {
+            BankId::TREASURY => Status::Rejected(Reason::AccountNotFound),
+            _ => Status::Settled,
+        };
+        let position = Position { height: self.records.len() as u64 + 1, index: 0 };
+        let record = TransferRecord { transfer, status, position };
+        self.records.insert(0, record.clone());
+        record
+    }
+
+    pub fn count_settled(&self) -> usize {
+        self.records.iter().filter(|record| record.status == Status::Settled).count()
+    }
+
+    /// Returns the statuses of the payments in `message`.
+    pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
+        let mut payments = parse_payments(message).unwrap();
+        let (lookup, activation_time_ms) = (create_lookup(&payments), self.activation_time_ms);
+        let mut found = PaymentRecords { activation_time_ms, ..PaymentRecords::default() };
+        for record in &self.records {
+            if lookup.ids.contains(&record.transfer.id) {
+                found.by_id.insert(record.transfer.id, vec![record.clone()]);
+            }
+            for key in record.transfer.list_payment_keys() {
+                if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
+                    found.by_key.entry(key).or_default().push(record.clone());
+                }
+            }
+        }
+        resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
+        let statuses = payments.into_iter().map(|payment| {
+            let instruction = payment.instruction.as_ref().ok().filter(|it| it.is_recorded());
+            let record = instruction.map(|it| self.record_transfer(ledger.create_transfer(it)));
+            format_status(&payment.create_report(None, record).status)
+        });
+        Vec::from_iter(statuses).join(", ")
+    }
+}

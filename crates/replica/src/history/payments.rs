@@ -1,0 +1,135 @@
+//! The secondary keys in the id index, by which ISO 20022 payments are found.
+
+use std::cmp::Reverse;
+use std::io;
+
+use zledger_types::{
+    AdminAction, BankId, Event, Outcome, PaymentAttribute, PaymentKey, PaymentLookup,
+    PaymentRecords, Position, Precondition, ProtocolVersion, Request, RequestKey, TransferRecord,
+    get_unix_ms,
+};
+
+use super::{History, HistoryReader, unpack_position};
+
+impl History {
+    /// Returns the hashes of the secondary keys of `event`.
+    pub(super) fn hash_payment_keys(&self, event: &Event<'_>) -> impl Iterator<Item = u64> {
+        self.list_payment_keys(event)
+            .into_iter()
+            .map(|(bank, key)| self.hash_payment_key(bank, key))
+    }
+
+    fn list_payment_keys(&self, event: &Event<'_>) -> Vec<(BankId, PaymentKey)> {
+        if let Event::Request { request, outcome: Outcome::Settled } = event
+            && let Request::Administer(request) = &**request
+            && let AdminAction::ActivateProtocolVersion(version) = request.action
+            && version > ProtocolVersion::V1
+        {
+            return vec![(BankId::TREASURY, PaymentAttribute::Activation.compute_key())];
+        }
+        let Some(transfer) = event.get_transfer() else { return Vec::new() };
+        let sender = transfer.debit_account.bank();
+        let mut keys: Vec<_> =
+            transfer.list_payment_keys().into_iter().map(|it| (sender, it)).collect();
+        // Only the founding banks are certain to be in this region's directory.
+        if matches!(event, Event::Decision { .. }) && !self.genesis.has_bank(sender) {
+            let key = PaymentAttribute::UnlistedSender(transfer.id).compute_key();
+            keys.push((transfer.credit_account.bank(), key));
+        }
+        keys
+    }
+
+    fn hash_payment_key(&self, bank: BankId, key: PaymentKey) -> u64 {
+        // The length differs from that of a request key.
+        let mut bytes = [0; 18];
+        bytes[..16].copy_from_slice(&key.0);
+        bytes[16..].copy_from_slice(&bank.0.to_le_bytes());
+        self.index_hasher.hash(&bytes)
+    }
+}
+
+impl HistoryReader<'_> {
+    /// Reads the records of `lookup` whose sender is `bank`.
+    pub fn find_payments(
+        &mut self,
+        bank: BankId,
+        lookup: &PaymentLookup,
+    ) -> io::Result<PaymentRecords> {
+        let mut records = PaymentRecords { height: self.height(), ..PaymentRecords::default() };
+        let keys: Vec<_> = lookup.ids.iter().map(|&id| RequestKey { bank, id }).collect();
+        for (index, position, event) in self.find_transfer_events(&keys)? {
+            let record = self.create_record(position, &event)?;
+            records.by_id.entry(keys[index].id).or_default().extend(record);
+        }
+        let keys: Vec<_> = lookup.keys.keys().copied().collect();
+        for (position, key) in self.list_candidates(bank, &keys)? {
+            if records.get_by_key(key).len() < lookup.keys[&key]
+                && let Some(event) = self.read_candidate(position, bank, key)?
+            {
+                let record = self.create_record(position, &event)?;
+                records.by_key.entry(key).or_default().extend(record);
+            }
+        }
+        let activation = lookup.needs_activation_time.then_some(PaymentAttribute::Activation);
+        let key = activation.map(PaymentAttribute::compute_key);
+        for (position, key) in self.list_candidates(BankId::TREASURY, key.as_slice())? {
+            if self.read_candidate(position, BankId::TREASURY, key)?.is_some() {
+                let time_ms = self.read_block(position)?.record.header.time_ms;
+                records.activation_time_ms = Some(get_unix_ms(time_ms));
+            }
+        }
+        Ok(records)
+    }
+
+    /// Returns whether `precondition` of `bank` holds up to [`Self::height`].
+    pub fn meets_precondition(
+        &self,
+        bank: BankId,
+        precondition: &Precondition,
+    ) -> io::Result<bool> {
+        if precondition.keys.is_empty() || precondition.height == self.height() {
+            return Ok(true);
+        }
+        let candidates = self.list_candidates(bank, &precondition.keys)?;
+        Ok(candidates.first().is_none_or(|(position, _)| position.height <= precondition.height))
+    }
+
+    /// Returns the record of `event`, if that is a transfer's first.
+    pub fn create_record(
+        &mut self,
+        position: Position,
+        event: &Event<'_>,
+    ) -> io::Result<Option<TransferRecord>> {
+        let status = self.get_status(event)?;
+        Ok(event.get_transfer().map(|it| TransferRecord { transfer: it.clone(), status, position }))
+    }
+
+    /// Returns the positions that have the hash of any of `keys`, newest first.
+    fn list_candidates(
+        &self,
+        bank: BankId,
+        keys: &[PaymentKey],
+    ) -> io::Result<Vec<(Position, PaymentKey)>> {
+        let hashes: Vec<_> =
+            keys.iter().map(|&it| self.history.hash_payment_key(bank, it)).collect();
+        let mut candidates = Vec::new();
+        self.history.index.lookup_batch(&hashes, |key_index, packed| {
+            candidates.push((unpack_position(packed), keys[key_index]));
+        })?;
+        candidates.retain(|(position, _)| position.height <= self.height());
+        candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
+        Ok(candidates)
+    }
+
+    fn read_candidate(
+        &mut self,
+        position: Position,
+        bank: BankId,
+        key: PaymentKey,
+    ) -> io::Result<Option<Event<'static>>> {
+        let block = self.read_block(position)?;
+        let event = block.get_event(position.index)?;
+        let has_key = self.history.list_payment_keys(&event).contains(&(bank, key));
+        Ok(has_key.then(|| event.into_owned()))
+    }
+}

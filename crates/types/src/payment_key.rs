@@ -1,0 +1,213 @@
+//! The secondary keys by which an ISO 20022 payment is found without its transfer id.
+//!
+//! The id index stores these keys, so a change to their derivation needs a rebuild of that index.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Amount, Currency, PaymentDetails, PaymentType, Transfer, TransferId, TransferRecord};
+
+/// What senders put into an id that they do not have, in upper case and without punctuation.
+const PLACEHOLDERS: [&str; 14] = [
+    "NOTPROVIDED",
+    "NOTAVAILABLE",
+    "NOTAPPLICABLE",
+    "NOTSPECIFIED",
+    "NOTUSED",
+    "NONREF",
+    "NOREF",
+    "NOREFERENCE",
+    "NONE",
+    "NULL",
+    "NIL",
+    "NA",
+    "UNKNOWN",
+    "UNDEFINED",
+];
+/// The `rejection_code` of a duplicate, which is the original of no other payment.
+const DUPLICATE_CODE: &str = "AM05";
+
+/// The hash of a [`PaymentAttribute`]. Like a transfer id, it is scoped by the sending bank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PaymentKey(pub [u8; 16]);
+
+/// A property that any number of payments can have.
+#[derive(Clone, Copy, Serialize)]
+pub enum PaymentAttribute<'a> {
+    /// The transfer id of a payment without a UETR.
+    TransferId(TransferId),
+    /// An id from which the payment's transfer id is not derived.
+    OtherId(SharedId<'a>),
+    /// An id, with the values that no resend changes.
+    IdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
+    /// Like `IdWithAmount`, for a payment whose message was flagged as a possible duplicate.
+    FlaggedIdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
+    /// The fingerprint of a payment without UETR and `TxId`.
+    Fingerprint([u8; 8]),
+    /// The fingerprint of a payment whose message was flagged as a possible duplicate.
+    FlaggedFingerprint([u8; 8]),
+    /// The id of any received transfer whose sender is not a founding bank. It is scoped by the
+    /// receiving bank.
+    UnlistedSender(TransferId),
+    /// The treasury's key of each command that activates a protocol version.
+    Activation,
+}
+
+/// What a payment can share with a resend that has another transfer id.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+pub enum SharedId<'a> {
+    /// `TxId`.
+    Transaction(&'a str),
+    /// `EndToEndId`.
+    EndToEnd(&'a str),
+    /// `InstrId`.
+    Instruction(&'a str),
+    /// The absence of both `TxId` and `EndToEndId`.
+    Absent {
+        /// Whether the payment has a UETR.
+        has_uetr: bool,
+    },
+}
+
+/// The records to read of one bank.
+#[derive(Clone, Debug, Default)]
+pub struct PaymentLookup {
+    /// Transfer ids, without repeats.
+    pub ids: Vec<TransferId>,
+    /// Secondary keys, each with the largest number of records to read.
+    pub keys: BTreeMap<PaymentKey, usize>,
+    /// Whether to read [`PaymentRecords::activation_time_ms`].
+    pub needs_activation_time: bool,
+}
+
+/// The result of a [`PaymentLookup`], among the transfers that a region sent or received.
+#[derive(Clone, Debug, Default)]
+pub struct PaymentRecords {
+    /// The lookup covers exactly the blocks up to this height.
+    pub height: u64,
+    /// The records of each id that has any, this region's first.
+    pub by_id: BTreeMap<TransferId, Vec<TransferRecord>>,
+    /// The newest records of each key that has any, newest first.
+    pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
+    /// The ids that other regions have confirmed as used there.
+    pub remotely_used_ids: BTreeSet<TransferId>,
+    /// The Unix time at which the region left protocol version 1, if it has ever had that.
+    pub activation_time_ms: Option<u64>,
+}
+
+/// A write's requirement that its bank has recorded no payment with any of `keys` above `height`.
+#[derive(Clone, Debug, Default)]
+pub struct Precondition {
+    /// The height of the lookup on which the write depends.
+    pub height: u64,
+    /// The keys of that lookup.
+    pub keys: Arc<[PaymentKey]>,
+}
+
+/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
+/// Transfer ids depend on the result, so it must never change.
+pub fn is_placeholder(id: &str) -> bool {
+    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
+    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
+    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
+}
+
+impl PaymentAttribute<'_> {
+    /// Returns the key of the payments that have the attribute.
+    pub fn compute_key(self) -> PaymentKey {
+        let mut bytes = Vec::new();
+        postcard::to_extend(&self, &mut bytes).expect("a vector has no size limit");
+        PaymentKey(*Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+impl PaymentDetails {
+    /// Returns `TxId`, unless it is a placeholder.
+    pub fn get_transaction_id(&self) -> Option<&str> {
+        self.transaction_id.as_deref().filter(|id| !is_placeholder(id))
+    }
+
+    /// Returns `EndToEndId`, unless it is a placeholder.
+    pub fn get_end_to_end_id(&self) -> Option<&str> {
+        Some(self.end_to_end_id.as_str()).filter(|id| !is_placeholder(id))
+    }
+
+    /// Returns `InstrId`, unless it is a placeholder.
+    pub fn get_instruction_id(&self) -> Option<&str> {
+        self.instruction_id.as_deref().filter(|id| !is_placeholder(id))
+    }
+
+    /// Returns whether a UETR or a `TxId` is known, so that the transfer id is independent of
+    /// `MsgId`.
+    pub fn has_own_id(&self) -> bool {
+        self.uetr.is_some() || self.get_transaction_id().is_some()
+    }
+
+    /// Iterates over the ids other than the UETR.
+    pub fn list_shared_ids(&self) -> impl Iterator<Item = SharedId<'_>> {
+        let transaction_id = self.get_transaction_id().map(SharedId::Transaction);
+        let end_to_end_id = self.get_end_to_end_id().map(SharedId::EndToEnd);
+        let absence = (transaction_id.is_none() && end_to_end_id.is_none())
+            .then_some(SharedId::Absent { has_uetr: self.uetr.is_some() });
+        let instruction_id = self.get_instruction_id().map(SharedId::Instruction);
+        [transaction_id, end_to_end_id, instruction_id, absence].into_iter().flatten()
+    }
+}
+
+impl Transfer {
+    /// Returns the secondary keys, which only a transfer from an ISO 20022 message has.
+    pub fn list_payment_keys(&self) -> Vec<PaymentKey> {
+        let is_duplicate =
+            |it: &PaymentDetails| it.rejection_code.as_deref() == Some(DUPLICATE_CODE);
+        let Some(payment) = self.get_payment().filter(|payment| !is_duplicate(payment)) else {
+            return Vec::new();
+        };
+        let (payment_type, amount, currency) = (payment.payment_type, self.amount, self.currency);
+        let is_flagged = payment.origin.is_some_and(|origin| origin.is_flagged);
+        let mut attributes = Vec::new();
+        if payment.uetr.is_none() {
+            attributes.push(PaymentAttribute::TransferId(self.id));
+        }
+        for id in payment.list_shared_ids() {
+            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
+            if is_flagged {
+                attributes.push(PaymentAttribute::FlaggedIdWithAmount(
+                    id,
+                    payment_type,
+                    amount,
+                    currency,
+                ));
+            }
+            let is_other_id = match id {
+                SharedId::Transaction(_) => payment.uetr.is_some(),
+                // A summary does not show whether its payment had a `TxId`.
+                SharedId::EndToEnd(_) => payment.has_own_id() || payment.summary.is_some(),
+                SharedId::Instruction(_) | SharedId::Absent { .. } => false,
+            };
+            attributes.extend(is_other_id.then_some(PaymentAttribute::OtherId(id)));
+        }
+        if let Some(fingerprint) = payment.origin.map(|origin| origin.fingerprint) {
+            attributes
+                .extend(is_flagged.then_some(PaymentAttribute::FlaggedFingerprint(fingerprint)));
+            if !payment.has_own_id() {
+                attributes.push(PaymentAttribute::Fingerprint(fingerprint));
+            }
+        }
+        attributes.into_iter().map(PaymentAttribute::compute_key).collect()
+    }
+}
+
+impl PaymentRecords {
+    /// Returns the records with the transfer `id`.
+    pub fn get_by_id(&self, id: TransferId) -> &[TransferRecord] {
+        self.by_id.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the records with `key`.
+    pub fn get_by_key(&self, key: PaymentKey) -> &[TransferRecord] {
+        self.by_key.get(&key).map_or(&[], Vec::as_slice)
+    }
+}
