@@ -92,7 +92,7 @@ pub struct StatementEntry {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
     /// The cause of a `refund`.
@@ -117,7 +117,7 @@ pub struct OpenHold {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
 }

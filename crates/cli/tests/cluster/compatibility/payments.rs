@@ -53,3 +53,15 @@ async fn payment_keeps_its_outcome_across_the_activation() {
     cluster.run_text(&format!("audit export --output saved/export {online}")).await;
     cluster.run_text("audit replay saved/export --trust-root trust-root.json").await;
 }
+
+#[tokio::test]
+async fn statement_of_a_version_1_payment_is_that_of_release_0_1() {
+    let cluster = start_set("0.1.0", |_| ()).await;
+    assert_eq!(cluster.send_payments(&[&Payment::new(PAYER, LOCAL_PAYEE, 1)]).await, ["ACSC"]);
+    for account in [PAYER, LOCAL_PAYEE] {
+        let json = cluster.run_text(&format!("account statement {account} --format json")).await;
+        assert!(json.contains("E [pacs.008") && !json.contains("iso20022"), "{json}");
+        let camt = cluster.run_text(&format!("account statement {account} --format camt053")).await;
+        assert!(camt.contains("<EndToEndId>E<"), "{camt}");
+    }
+}

@@ -91,3 +91,39 @@ async fn transfer_of_each_route_is_on_exactly_one_statement() {
     assert!(interim.contains("<Cd>ITBD</Cd>") && !interim.contains("CLBD"), "{interim}");
     cluster.check_invariants().await;
 }
+
+fn list_texts<'a>(document: &'a str, start_tag: &str) -> Vec<&'a str> {
+    document.split(start_tag).skip(1).map(|rest| rest.split('<').next().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn interim_statement_has_exactly_the_entries_before_its_end() {
+    let (cluster, is_done) = (start_cluster(1).await, std::cell::Cell::new(false));
+    let run_load = async || {
+        while !is_done.get() {
+            cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+            cluster.settle_transfer("sg:2:1", "sg:1:1", 1).await;
+        }
+    };
+    let pull_statements = async {
+        let mut from = Timestamp::UNIX_EPOCH.to_string();
+        for index in 0..20 {
+            let transfer = build_transfer("sg:1:1", "sg:2:1", 1);
+            cluster.send_transfer(&transfer).await;
+            let query = format!("from={from}&format=camt053");
+            let command = format!("account statement sg:2:1 --from {from} --format camt053");
+            let interim = match index % 2 {
+                0 => read_statement(&cluster, "sg:2:1", &query).await,
+                _ => cluster.run_text(&command).await,
+            };
+            from = list_texts(&interim, "<ToDtTm>").concat();
+            let closed = read_statement(&cluster, "sg:2:1", &format!("{query}&to={from}")).await;
+            assert_eq!(list_texts(&interim, "<ClrSysRef>"), list_texts(&closed, "<ClrSysRef>"));
+            assert!(
+                interim.contains("ITBD") && interim.contains(&transfer.id.simple().to_string())
+            );
+        }
+        is_done.set(true);
+    };
+    tokio::join!(pull_statements, run_load(), run_load(), run_load());
+}
