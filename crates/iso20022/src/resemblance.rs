@@ -24,25 +24,30 @@ impl Instruction {
             ids.push(SharedId::Absent { has_uetr: false });
             ids.extend((!has_uetr).then_some(SharedId::Absent { has_uetr: true }));
         }
-        let mut originals = Vec::from_iter(self.id_without_uetr.map(PaymentAttribute::TransferId));
-        let mut resends = vec![PaymentAttribute::FlaggedFingerprint(origin.fingerprint)];
+        let mut attributes =
+            vec![(PaymentAttribute::FlaggedFingerprint(origin.fingerprint), false)];
+        attributes.extend(self.id_without_uetr.map(|id| (PaymentAttribute::TransferId(id), true)));
         for id in ids {
-            if origin.is_flagged || (!has_uetr && matches!(id, SharedId::Transaction(_))) {
-                originals.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
-            } else {
-                resends.push(PaymentAttribute::FlaggedIdWithAmount(
-                    id,
-                    payment_type,
-                    amount,
-                    currency,
-                ));
-            }
+            let finds_original =
+                origin.is_flagged || (!has_uetr && matches!(id, SharedId::Transaction(_)));
+            let create_attribute = match finds_original {
+                true => PaymentAttribute::IdWithAmount,
+                false => PaymentAttribute::FlaggedIdWithAmount,
+            };
+            // Banks reuse these ids, and `EndToEndId` finds the same originals.
+            let is_redundant = details.get_end_to_end_id().is_some()
+                && (matches!(id, SharedId::Instruction(_))
+                    || (has_uetr && matches!(id, SharedId::Transaction(_))));
+            attributes.push((
+                create_attribute(id, payment_type, amount, currency),
+                finds_original && !is_redundant,
+            ));
         }
-        let create_keys = |(attributes, needs_all_records): (Vec<PaymentAttribute<'_>>, _)| {
-            let keys = attributes.into_iter().map(PaymentAttribute::compute_key);
-            Vec::from_iter(keys.map(|key| CandidateKey { key, needs_all_records }))
+        let create_key = |(attribute, needs_all_records): (PaymentAttribute<'_>, _)| CandidateKey {
+            key: attribute.compute_key(),
+            needs_all_records,
         };
-        [(originals, true), (resends, false)].into_iter().flat_map(create_keys).collect()
+        attributes.into_iter().map(create_key).collect()
     }
 
     /// Returns whether `record`, which has one of the candidate keys, can be this payment.
@@ -57,9 +62,12 @@ impl Instruction {
             || transaction_ids.is_some_and(|(own, other)| own == other);
         let has_other_end_to_end_id =
             are_different(own.get_end_to_end_id().zip(other.get_end_to_end_id()));
-        let has_replaced_id = has_other_end_to_end_id
-            || are_different(transaction_ids)
-            || are_different(own.uetr.zip(other.uetr));
+        let has_other_uetr = are_different(own.uetr.zip(other.uetr));
+        if has_other_uetr && has_other_end_to_end_id {
+            return false;
+        }
+        let has_replaced_id =
+            has_other_uetr || has_other_end_to_end_id || are_different(transaction_ids);
         let has_shared_id = own.list_shared_ids().any(|id| {
             !matches!(id, SharedId::Absent { .. }) && other.list_shared_ids().any(|it| it == id)
         });

@@ -24,8 +24,8 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 pub(crate) enum Resolution {
     /// It is routed, and recorded under the transfer id.
     New(TransferId),
-    /// It is recorded as rejected, because it may be recorded under another transfer id.
-    Duplicate(StatusReason),
+    /// It is recorded as rejected, whatever its route is.
+    Rejected(StatusReason),
     /// It is recorded as the transfer.
     Resend(Box<Transfer>),
     /// Its transfer id is that of other content.
@@ -210,7 +210,15 @@ impl<'a> Resolver<'a> {
         let resolution = instruction.check_message().or_else(|| {
             self.check_placeholder(instruction).or_else(|| self.check_candidates(instruction))
         });
-        resolution.unwrap_or(Resolution::New(id))
+        match resolution {
+            // A replica of release 0.1 would pay the same message unless its id is used.
+            Some(Resolution::Unrecorded(PaymentStatus::Rejected(reason)))
+                if self.version < ProtocolVersion::V2 =>
+            {
+                Resolution::Rejected(reason)
+            }
+            resolution => resolution.unwrap_or(Resolution::New(id)),
+        }
     }
 
     /// Returns a sibling's record that may be `instruction` with another `InstrId` or content.
@@ -252,7 +260,7 @@ impl<'a> Resolver<'a> {
         let is_own = instruction.is_recorded_as(&record.transfer);
         is_own.then(|| self.claim_record(record)).flatten().or_else(|| {
             (!is_version_1).then(|| {
-                Resolution::Duplicate(ReasonCode::Duplication.with_detail(
+                Resolution::Rejected(ReasonCode::Duplication.with_detail(
                     "TxId is a placeholder, and CreDtTm may precede the end of protocol version 1, \
                      which rejected such a payment; give it a UETR or a TxId",
                 ))
@@ -273,7 +281,7 @@ impl<'a> Resolver<'a> {
             records.iter().find(|record| instruction.may_duplicate(record)).or(excess).copied()
         });
         let id = record.map(|record| record.transfer.id).or(remote_id)?;
-        Some(Resolution::Duplicate(ReasonCode::Duplication.with_detail(format!(
+        Some(Resolution::Rejected(ReasonCode::Duplication.with_detail(format!(
             "this copy is not paid: it may be the payment with ClrSysRef {}, which has other ids or \
              is in another region. A distinct payment needs ids that no other has",
             Uuid::from(id).simple()
@@ -316,7 +324,7 @@ impl Instruction {
             {
                 reject(terms.method_rejection.clone()?)
             }
-            _ => duplication.map(Resolution::Duplicate),
+            _ => duplication.map(Resolution::Rejected),
         }
     }
 

@@ -76,7 +76,7 @@ impl<'a> Router<'a> {
         route: &mut Route,
     ) -> Result<AccountId, StatusReason> {
         // Any other code would tell the bank that a payment whose original may be paid has failed.
-        if let Resolution::Duplicate(reason)
+        if let Resolution::Rejected(reason)
         | Resolution::Unrecorded(PaymentStatus::Rejected(reason)) = &instruction.resolution
         {
             return Err(reason.clone());

@@ -27,8 +27,6 @@ const PLACEHOLDERS: [&str; 14] = [
     "UNKNOWN",
     "UNDEFINED",
 ];
-/// The `rejection_code` of a duplicate, which is the original of no other payment.
-const DUPLICATE_CODE: &str = "AM05";
 
 /// The hash of a [`PaymentAttribute`]. Like a transfer id, it is scoped by the sending bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -146,6 +144,11 @@ impl PaymentDetails {
         self.uetr.is_some() || self.get_transaction_id().is_some()
     }
 
+    /// Returns whether the payment was rejected as a duplicate, and so is the original of no other.
+    pub fn is_duplicate(&self) -> bool {
+        self.rejection_code.as_deref() == Some("AM05")
+    }
+
     /// Iterates over the ids other than the UETR.
     pub fn list_shared_ids(&self) -> impl Iterator<Item = SharedId<'_>> {
         let transaction_id = self.get_transaction_id().map(SharedId::Transaction);
@@ -160,9 +163,7 @@ impl PaymentDetails {
 impl Transfer {
     /// Returns the secondary keys, which only a transfer from an ISO 20022 message has.
     pub fn list_payment_keys(&self) -> Vec<PaymentKey> {
-        let is_duplicate =
-            |it: &PaymentDetails| it.rejection_code.as_deref() == Some(DUPLICATE_CODE);
-        let Some(payment) = self.get_payment().filter(|payment| !is_duplicate(payment)) else {
+        let Some(payment) = self.get_payment().filter(|payment| !payment.is_duplicate()) else {
             return Vec::new();
         };
         let (payment_type, amount, currency) = (payment.payment_type, self.amount, self.currency);

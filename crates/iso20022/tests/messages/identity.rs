@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use crate::chain::Chain;
 use crate::support::{
     Ledger, UETR, edit_message, format_message, format_transaction, get_resend_status,
     parse_instruction, parse_payments,
@@ -73,4 +74,17 @@ fn a_possible_duplicate_is_paid_only_under_its_own_id() {
         let copy = add_header(&with_uetr, &format!("<CpyDplct>{code}</CpyDplct>"));
         assert_eq!(ledger.route_message(&copy), "AG03");
     }
+}
+
+/// A known issue: such a resend equals the next of a series of equal payments.
+#[test]
+#[should_panic(expected = "the resend is paid")]
+fn a_resend_that_replaces_its_only_id_is_not_paid_again() {
+    let original = edit_message(&[("E-1", "NOTPROVIDED"), ("<InstrId>I-1</InstrId>", "")]);
+    let resend = add_header(&original.replace("0f8f", "1f8f"), "<PssblDplct>true</PssblDplct>");
+    let mut chain = Chain::default();
+    for message in [original, resend] {
+        chain.submit_message(&Ledger::new(), &message);
+    }
+    assert!(chain.count_settled() < 2, "the resend is paid");
 }

@@ -65,7 +65,7 @@ fn replace_uetr(ids: &str) -> String {
 }
 
 /// Returns what release 0.1 recorded for [`format_transaction`] with only `TxId` `NOTPROVIDED`.
-fn create_placeholder_transfer() -> Transfer {
+pub fn create_placeholder_transfer() -> Transfer {
     Transfer {
         id: "1645a717-0722-87cc-9d31-26913a0ea276".parse::<uuid::Uuid>().unwrap().into(),
         reference: Some("E-1 [pacs.008 digest=084e4a751f1abe8f]".into()),
@@ -223,4 +223,26 @@ fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
     let mut output = Vec::new();
     Camt053Encoder::new(entry.time).encode_line(&StatementLine::Entry(entry), &mut output);
     assert!(String::from_utf8(output).unwrap().contains(&format!("<EndToEndId>{end_to_end_id}<")));
+}
+
+#[test]
+fn version_1_records_a_rejected_copy_that_release_0_1_would_pay() {
+    let copy = edit_message(&[("</GrpHdr>", "<CpyDplct>COPY</CpyDplct></GrpHdr>")]);
+    for (ledger, expected_count) in [(create_version_1_ledger(), 1), (Ledger::new(), 0)] {
+        let mut chain = Chain::default();
+        assert_eq!(chain.submit_message(&ledger, &copy), "RJCT AG03");
+        assert_eq!(chain.records.len(), expected_count);
+    }
+}
+
+/// A known issue: such a record has no fingerprint, and only 256 further ids are looked up.
+#[test]
+#[should_panic(expected = "the resend is paid")]
+fn a_version_2_payment_is_found_after_any_number_of_removals() {
+    let (mut chain, valid) = (Chain::default(), replace_uetr(""));
+    for invalid_count in [257, 0] {
+        let transactions = [vec![valid.replace("12.50", "0"); invalid_count], vec![valid.clone()]];
+        chain.submit_message(&Ledger::new(), &format_message(&transactions.concat()));
+    }
+    assert!(chain.count_settled() < 2, "the resend is paid");
 }

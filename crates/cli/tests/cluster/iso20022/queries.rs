@@ -4,7 +4,7 @@ use zledger_client::api::Uuid;
 use zledger_iso20022::ReportSummary;
 
 use super::payment::send_message;
-use super::resends::{format_account, format_agent, format_payment, submit_text};
+use super::resends::{add_flag, format_account, format_agent, format_payment, submit_text};
 use super::{BICS, start_cluster};
 use crate::credentials::create_credential;
 use crate::support::{CURRENCY, TestCluster, build_transfer, wait_until};
@@ -45,6 +45,8 @@ async fn query_must_agree_with_the_payment() {
     ] {
         assert_eq!(submit_text(&cluster, &message).await, "ACSC");
     }
+    let duplicate = add_flag(&format_payment("M-3", "EndToEndId=E TxId=T-3"));
+    assert_eq!(submit_text(&cluster, &duplicate).await, "RJCT AM05");
     let invalid_amount = format!("<IntrBkSttlmAmt Ccy='{CURRENCY}'>0.5</IntrBkSttlmAmt>");
     let mut mismatches = Vec::new();
     for (ids, reference, expected) in [

@@ -47,7 +47,7 @@ pub fn format_payment(message_id: &str, ids: &str) -> String {
     format_group(message_id, &[&format_transaction(ids)])
 }
 
-fn add_flag(message: &str) -> String {
+pub fn add_flag(message: &str) -> String {
     format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{message}</E>")
 }
 
@@ -113,12 +113,13 @@ async fn flagged_resend_that_races_with_its_original_is_paid_once() {
 #[tokio::test]
 async fn distinct_payments_settle_although_they_share_ids() {
     let cluster = start_cluster(1).await;
-    let messages = Vec::from_iter((0..20).map(|_| format_payment("M", "EndToEndId=E TxId=T UETR")));
+    let messages =
+        Vec::from_iter((0..20).map(|_| format_payment("M", "EndToEndId=E TxId=T InstrId=1 UETR")));
     assert_eq!(join_all(messages.iter().map(|it| submit_text(&cluster, it))).await, ["ACSC"; 20]);
     for message in [
         format_payment("M-1", "EndToEndId=RENT InstrId=1"),
         format_payment("M-2", "EndToEndId=RENT InstrId=1"),
-        add_flag(&format_payment("M-3", "EndToEndId=WAGE InstrId=1 UETR")),
+        add_flag(&format_payment("M-3", "EndToEndId=WAGE TxId=T InstrId=1 UETR")),
         format_payment("M-4", "EndToEndId=WAGE InstrId=1 UETR"),
         add_flag(&format_payment("M-5", "EndToEndId=WAGE UETR").replace("Erika", "Max")),
         format_payment("M-6", "EndToEndId=NOTPROVIDED UETR"),

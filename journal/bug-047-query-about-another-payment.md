@@ -1,0 +1,23 @@
+# Bug 47: a pacs.028 was answered about another payment
+
+**Found by.** An independent test of the ISO 20022 gateway.
+
+**Symptom.** A query got the status of a payment that shared one id with it: the earlier user of a
+`TxId`, the other leg of a UETR, or an incoming payment.
+
+**Cause.** Only `EndToEndId`, the amount and the accounts were compared, and no account of a payment
+that was rejected for its message. A reason replaced the note that a payment is incoming.
+
+**Fix.** `iso20022/src/quotation.rs` compares every id, the type, the agents that are members, and
+the date, which version 3 keeps. A rejected payment is compared by its sender. If it cannot confirm
+a quoted party, a received payment that agrees makes the query ambiguous. The note always comes
+first.
+
+**Tests.** `iso20022::queries::query_must_agree_with_the_payment` and
+`query_tells_an_incoming_payment_from_an_own_one` fail on 0.2.0.
+
+**Cost.** A query is `NARR` if it quotes a resend's new `InstrId`, or a member as agent while an
+unnamed intermediary was paid.
+
+**Limit.** What the chain does not keep cannot be compared: names, and the date before version 3.
+`status::a_query_is_compared_with_the_date_of_a_version_2_payment` is expected to fail.
