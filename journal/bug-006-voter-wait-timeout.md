@@ -28,7 +28,8 @@ Two things depended on the timeout:
 group tests; `resumption::election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader`.
 The tests that required five of seven to resume now require six to wait. Those of a late disk's
 quarantine reach the loss through false attestations. The simulator's two restored disks now start up
-to twice the former timeout apart, instead of half.
+to twice the former timeout apart, instead of half. Its operator attests intact disks exactly when a voter
+is dead for good and no proven majority is left; its faults and seeds are otherwise unchanged.
 
 **Cost.** After a power cut, at creation and after a region's restore, one missing host stops the
 region until it starts or a majority's disks are attested. Before, two of seven could be missing. A

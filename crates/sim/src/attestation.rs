@@ -1,7 +1,7 @@
-//! An operator who attests intact disks, in regions that may be too small to recover without that.
+//! An operator who attests intact disks, in regions that cannot recover without that.
 //!
-//! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Larger regions, and those
-//! whose members do not change, get no attestation and must recover by themselves.
+//! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Nor is a region of any size
+//! that lacks both a voter and a proven majority. All others must recover by themselves.
 
 use zledger_consensus::Trust;
 use zledger_replica::KeyStore;
@@ -15,8 +15,15 @@ const MAX_ATTESTED_VOTER_COUNT: u8 = 3;
 
 impl World {
     /// Attests each intact, unproven disk whose replica knows no leader, if `region` has a damaged
-    /// disk.
+    /// disk or waits for a retired voter.
     pub fn attest_intact_disks(&mut self, region: RegionId) {
+        let voters = self.list_voters(region);
+        let live = Vec::from_iter(voters.iter().filter(|&&it| !self.machines[it].is_retired));
+        let proven_count =
+            live.iter().filter(|&&&it| self.machines[it].trust == Trust::Proven).count();
+        if live.len() < voters.len() && 2 * proven_count < voters.len() {
+            live.into_iter().for_each(|&address| self.attest_intact_disk(address));
+        }
         if !self.scenario.changes_members
             || self.scenario.min_voter_count > MAX_ATTESTED_VOTER_COUNT
         {

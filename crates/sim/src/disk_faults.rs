@@ -33,7 +33,7 @@ impl World {
 
     /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
     /// disks as it could survive if none of them were detected. Unless its members change, it must
-    /// also remain a quorum without an attestation.
+    /// also remain a quorum by [`QuorumRule`].
     pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
         let get_trust = |address| {
             let limit = if targets.contains(&address) { trust } else { Trust::Proven };
