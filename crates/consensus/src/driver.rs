@@ -10,6 +10,7 @@ mod membership;
 mod persistence;
 mod presence;
 mod read;
+mod restore_conflict;
 mod translation;
 mod voter_wait;
 

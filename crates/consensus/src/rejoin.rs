@@ -73,7 +73,8 @@ pub enum RejoinWait {
     },
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
-    /// The member refuses its vote to a restored log, which lacks its entries from this index on.
+    /// A restored log lacks the entries that an unrestored one has from this index on. One of the
+    /// two is this member's.
     Restore(u64),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
@@ -106,8 +107,8 @@ impl fmt::Display for RejoinWait {
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(
                 formatter,
-                "other members were restored from a backup that lacks this member's entries from \
-                 index {index} on; stop them all, and repeat the restore with this disk"
+                "only some members were restored from a backup, and it lacks another's entries from \
+                 index {index} on; stop them all, and repeat the restore with every disk"
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
                 formatter,
@@ -182,6 +183,13 @@ impl Rejoin {
     pub fn mark_proven(&mut self) {
         self.trust = Trust::Proven;
         self.entry_index = None;
+    }
+
+    /// Takes an unverified disk to be behind, since another has entries that it lacks.
+    pub fn mark_behind(&mut self) {
+        if self.trust == Trust::Unverified {
+            self.trust = Trust::Behind;
+        }
     }
 
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.

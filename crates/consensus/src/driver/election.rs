@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
-use crate::{Config, LogSource, RejoinWait, Trust, is_restored_between};
+use crate::{Config, LogSource, Trust};
 
 /// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
 /// is the least that leaves a whole tick between them.
@@ -32,8 +32,8 @@ pub(super) struct Election {
     campaign: (StateRole, u64),
     /// Grants that raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
-    /// The last candidate whose restored log lacked this member's entries, and its last index.
-    refused_restore: Option<(u8, u64)>,
+    /// The last candidate whose log was on the other side of a restore, and the restore's index.
+    pub restore_conflict: Option<(u8, u64)>,
     /// Whether an operator has attested this member's disk since it last knew a leader.
     pub is_attested: bool,
 }
@@ -60,7 +60,7 @@ impl Election {
             failover: None,
             campaign: (StateRole::Follower, 0),
             grants: Default::default(),
-            refused_restore: None,
+            restore_conflict: None,
             is_attested: false,
         }
     }
@@ -109,7 +109,7 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.get_leader().is_some() {
             self.election.cancel_failover();
-            self.election.refused_restore = None;
+            self.election.restore_conflict = None;
         }
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
@@ -167,13 +167,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
-        // A restore's term outranks every log without having won an election. So it is no evidence
-        // that the entries which it would replace were never committed.
-        let log = &self.raft.raft_log;
-        if last.index <= log.last_index()
-            && log.term(last.index).is_ok_and(|term| is_restored_between(term, last.term))
-        {
-            self.election.refused_restore = Some((sender.member, last.index));
+        if self.detect_restore_conflict(sender.member, last) {
             return;
         }
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
@@ -191,12 +185,6 @@ impl<L: LogSource> Consensus<L> {
             message.context = raft::CAMPAIGN_TRANSFER.into();
         }
         self.step_raft(message);
-    }
-
-    /// Returns the wait of a member that refuses a reachable candidate's restored log.
-    pub fn get_restore_wait(&self) -> Option<RejoinWait> {
-        let (candidate, index) = self.election.refused_restore?;
-        self.get_reachable_trust(candidate).map(|_| RejoinWait::Restore(index))
     }
 
     pub(super) fn handle_vote_reply(

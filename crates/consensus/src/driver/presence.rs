@@ -83,6 +83,9 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
+        if let Some(wait) = self.get_restore_wait() {
+            return Some(wait);
+        }
         if self.rejoin.is_proven() {
             return None;
         }

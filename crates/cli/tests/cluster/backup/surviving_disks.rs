@@ -2,20 +2,20 @@
 
 use std::fs;
 
+use futures_util::future::join_all;
 use zledger_testbed::ReplicaName;
 
 use super::{
     assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
     restore_single_replica,
 };
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 const CHECK: &str = "backup check backup";
 const LATER_BLOCKS: &str = "after the backup's height";
 
-/// Returns a stopped region whose first replica has a transfer of 7 that the backup lacks. The
-/// other disks are lost.
-async fn lose_other_disks(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
+/// Returns a stopped region whose first replica has a transfer of 7 that the backup lacks.
+async fn stop_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     let cluster = TestCluster::start(&["sg"], replica_count).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
@@ -23,6 +23,12 @@ async fn lose_other_disks(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) 
     cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
+    (cluster, replicas)
+}
+
+/// Like [`stop_region`], with every disk but the first erased.
+async fn lose_other_disks(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
+    let (cluster, replicas) = stop_region(replica_count).await;
     replicas[1..].iter().for_each(|replica| erase_disk(&cluster, replica));
     (cluster, replicas)
 }
@@ -46,6 +52,38 @@ async fn backup_is_extended_again_after_some_hosts_were_restored() {
     cluster.run_json(&format_region_restore(&replicas[1])).await;
     assert_refusal(&cluster, &format_region_restore(&replicas[0]), LATER_BLOCKS).await;
     assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn host_that_the_restore_left_out_prevents_the_loss_of_its_blocks() {
+    let (cluster, replicas) = lose_other_disks(3).await;
+    cluster.run_json(CHECK).await;
+    for replica in &replicas[1..] {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    wait_until("a replica reports the conflict", async || {
+        let statuses = join_all(replicas.iter().map(|it| cluster.get_replica_status(it))).await;
+        assert!(statuses.iter().flatten().all(|it| it.leader.is_none()), "{statuses:?}");
+        let mut waits = statuses.into_iter().filter_map(|status| status?.waiting_for);
+        waits.any(|wait| wait.contains("were restored from a backup"))
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn restored_minority_catches_up_with_a_majority_that_was_not_restored() {
+    let (cluster, replicas) = stop_region(5).await;
+    erase_disk(&cluster, &replicas[4]);
+    cluster.run_json(CHECK).await;
+    cluster.run_json(&format_region_restore(&replicas[4])).await;
+    replicas[..4].iter().for_each(|replica| cluster.remove_marker(replica));
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
 }
 
 #[tokio::test]
