@@ -34,8 +34,8 @@ SUBMISSIONS = [
     ("02", 2, ["PART", "RJCT AG01", "ACSC", "RJCT AG01"]),
     ("02", 3, ["PART", "RJCT AG01", "RJCT AG01", "PDNG"]),
     ("03", 1, ["ACSC", "ACSC"]),
-    # Its reject time has passed.
-    ("04", 1, ["RJCT", "RJCT TM01"]),
+    # It is a copy for information.
+    ("04", 1, ["RJCT", "RJCT AG03"]),
     ("07", 1, ["PDNG", "PDNG"]),
     ("09", 2, ["PDNG", "PDNG"]),
     # It has the UETR of sample 09, and another amount.
@@ -183,6 +183,10 @@ def check_samples(cluster: Cluster, samples: dict[str, bytes]) -> None:
     for number, bank, first_statuses in SUBMISSIONS:
         expected = [status.replace("PDNG", "ACSC") for status in first_statuses]
         wait_for_statuses(cluster, bank, samples[number], expected)
+    # The copy has not used the id of its original, whose reject time has passed.
+    original = samples["04"].replace(b"<CpyDplct>CODU</CpyDplct>", b"")
+    for _ in range(2):
+        check_equal("original 04", cluster.send_message(1, original), ["RJCT", "RJCT TM01"])
 
 
 def wait_for_statuses(cluster: Cluster, bank: int, message: bytes, expected: list[str]) -> None:

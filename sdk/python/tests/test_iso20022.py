@@ -80,6 +80,7 @@ def test_rejected_payment_has_accounts_that_openapi_allows(cluster: LocalCluster
     assert payment.transfer_id is not None
     context = ssl.create_default_context(cafile=config.ca_certificate)
     context.load_cert_chain(config.certificate, config.key)
-    with urlopen(f"{config.regions['sg'][0]}/openapi.json", context=context) as reply:
+    address = config.regions["sg"][0].removeprefix("https://")
+    with urlopen(f"https://{address}/openapi.json", context=context) as reply:
         pattern = json.load(reply)["components"]["schemas"]["AccountId"]["pattern"]
     assert re.search(pattern, bank.get_transfer("sg", payment.transfer_id).credit_account)
