@@ -184,25 +184,12 @@ impl<B: Backend> Service<B> {
             api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
         };
         let permit = self.pools.reserve_reply(Share::Role(principal), ids.len() * result_bytes)?;
-        let acknowledgement = self.submit_list(credential, requests, mode).await?;
+        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
+        exempt_new_writes(&acknowledgement);
         let reply = self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
         });
         Ok(attach_permit(reply.await?, permit).await)
-    }
-
-    /// Submits the writes of a batch or message. A bank's CPU budget is not charged if all are new.
-    pub async fn submit_list(
-        &self,
-        credential: CredentialId,
-        requests: Vec<Request>,
-        mode: ReceiptMode,
-    ) -> Result<Acknowledgement> {
-        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
-        if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
-            meter.exempt_writes(acknowledgement.results.len());
-        }
-        Ok(acknowledgement)
     }
 
     /// Submits one valid write, and replies with its outcome under `id`.
@@ -265,5 +252,12 @@ impl<B: Backend> Service<B> {
             }
         });
         task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?
+    }
+}
+
+/// A bank's CPU budget is not charged for a batch or message whose writes are all new.
+pub(crate) fn exempt_new_writes(acknowledgement: &Acknowledgement) {
+    if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
+        meter.exempt_writes(acknowledgement.results.len());
     }
 }

@@ -16,9 +16,8 @@ use zledger_types::{
 use super::Answer;
 use crate::{
     Backend,
-    cpu_budget::Meter,
     error::{Error, Result},
-    service::Service,
+    service::{Service, exempt_new_writes},
 };
 
 /// How often a message is resolved while concurrent messages record payments with its keys.
@@ -205,11 +204,4 @@ async fn read_sent_transfers<B: Backend>(
     let records = service.backend.read_transfers(bank, ids).await?.into_iter().flatten();
     let records = records.filter(|it| it.transfer.debit_account.region() == service.region);
     Ok(records.map(|record| (record.transfer.id, record)).collect())
-}
-
-/// A bank's CPU budget is not charged for a message whose payments are all new.
-fn exempt_new_writes(acknowledgement: &Acknowledgement) {
-    if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
-        meter.exempt_writes(acknowledgement.results.len());
-    }
 }
