@@ -58,7 +58,7 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     presence: Presence,
-    /// The initial members that have not announced term 0 to this incarnation.
+    /// The initial and recorded voters that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored marker covers.
     marked_index: u64,
@@ -84,6 +84,8 @@ impl<L: LogSource> Consensus<L> {
         recovered.validate()?;
         let configurations = ConfigurationLog::load(config.member_count, &recovered, &log)?;
         let commit_index = recovered.hard_state.commit_index.max(recovered.applied_index);
+        let recorded = config.rejoin.and_then(|it| it.recorded_voters);
+        let recorded_voters = recorded.map(|it| it.voters).unwrap_or_default();
         let mut consensus = Self {
             active_configuration: configurations.get_active_configuration(commit_index),
             configurations,
@@ -98,7 +100,7 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             presence: Presence::default(),
-            unannounced_members: (0..config.member_count).collect(),
+            unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,

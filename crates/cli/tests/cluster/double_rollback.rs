@@ -112,6 +112,15 @@ async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_dis
 
 #[tokio::test]
 async fn disk_from_before_the_growth_of_its_region_waits_for_the_added_voters() {
+    check_grown_region(false).await;
+}
+
+#[tokio::test]
+async fn initial_voter_that_is_formatted_as_new_waits_for_the_added_voters() {
+    check_grown_region(true).await;
+}
+
+async fn check_grown_region(is_formatted: bool) {
     let cluster =
         TestCluster::start_with_options(&["sg"], 1, |it| it.topology.spare_count = 2).await;
     let (controller, replicas) =
@@ -131,8 +140,14 @@ async fn disk_from_before_the_growth_of_its_region_waits_for_the_added_voters() 
     })
     .await;
     cluster.kill_replicas(&replicas).await;
-    cluster.remove_marker(&replicas[0]);
-    controller.restore_disk(&replicas[0]).await.unwrap();
+    if is_formatted {
+        std::fs::remove_dir_all(&config.data_directory).unwrap();
+        cluster.run_text("server --config replicas/sg-0/server.toml --format new").await;
+        controller.restart(&replicas[0]).await.unwrap();
+    } else {
+        cluster.remove_marker(&replicas[0]);
+        controller.restore_disk(&replicas[0]).await.unwrap();
+    }
     assert_waits_for_voters(&cluster, &replicas[0], "[1, 2]").await;
 
     cluster.restart_replicas(&replicas[1..]).await;
