@@ -127,7 +127,7 @@ pub fn read_index(edits: DiskEdits) {
         index.insert(height, &pairs);
         index.request_flush(height);
         let maintainer = index.get_maintainer();
-        while maintainer.run_step()? {}
+        while maintainer.run_step(|height| Ok(Some(height)))? {}
         Ok(())
     }
     static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {

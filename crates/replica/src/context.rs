@@ -8,10 +8,11 @@ use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, RegionId, RegionView,
-    Signer,
+    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, ProtocolVersion,
+    RegionId, RegionView, Signer,
 };
 
+use crate::cluster_id::ClusterId;
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     /// While suspended, the replicas that sent consensus messages. Its own state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
     pub peer_versions: PeerVersions,
+    pub cluster_id: ClusterId,
     pub settings: Settings,
     pub incarnation: u64,
     pub health: Arc<Health>,
@@ -95,6 +97,13 @@ impl Context {
     /// Returns the members as far as this replica has executed.
     pub fn get_membership(&self) -> Arc<Membership> {
         self.history.get_view().membership.clone()
+    }
+
+    /// Returns the cluster's creation time for a message to `peer`, unless it cannot decode one.
+    pub fn get_creation_time_for(&self, peer: u8) -> Option<u64> {
+        let is_supported =
+            self.peer_versions.get_version(peer).is_none_or(|it| it >= ProtocolVersion::V3);
+        self.cluster_id.get_creation_time_ms().filter(|_| is_supported)
     }
 
     /// The number of replicas that the region started with.

@@ -45,7 +45,7 @@ pub struct Executor {
     executed_term: Option<u64>,
     outbox: Files,
     scan_requests: Vec<u64>,
-    /// The inputs that wait for the id index to flush. The node's window bounds them.
+    /// The inputs that wait for the id index. The node's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
@@ -194,11 +194,9 @@ impl Executor {
         }
     }
 
-    /// Handles the deferred inputs, unless the id index has no room for more keys.
+    /// Handles the deferred inputs, unless the id index cannot take their keys yet.
     fn handle_deferred(&mut self, ports: &impl Ports) -> io::Result<()> {
-        while let Some(input) =
-            self.deferred.pop_front_if(|_| !self.context.history.index.is_full())
-        {
+        while let Some(input) = self.deferred.pop_front_if(|_| self.context.history.can_append()) {
             match input {
                 ExecutorInput::Execute { entries, queries, needs_reply } => {
                     entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
@@ -224,11 +222,15 @@ impl Actor for Executor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        if self.context.history.index_stored_blocks()? {
+            return Ok(Some(ports.now().monotonic_us));
+        }
         self.handle_deferred(ports)?;
         if let Some(query) = self.large_queries.pop_front() {
             query(&self.ledger);
         }
-        let delay_us = match (self.large_queries.is_empty(), self.deferred.is_empty()) {
+        let is_current = self.deferred.is_empty() && self.context.history.can_append();
+        let delay_us = match (self.large_queries.is_empty(), is_current) {
             (false, _) => Some(0),
             (true, false) => Some(TICK_US),
             (true, true) => None,

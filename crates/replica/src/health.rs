@@ -10,7 +10,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-use zledger_storage::Disk;
+use zledger_storage::{Disk, Log};
 use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
 
 use crate::ReplicaConfig;
@@ -57,6 +57,12 @@ pub(crate) fn create_quarantine_error(kind: QuarantineKind, cause: String) -> io
     io::Error::new(io::ErrorKind::InvalidData, QuarantineError(quarantine))
 }
 
+/// Returns whether `error` shows that a file is corrupt, missing or truncated.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
 fn truncate_cause(mut cause: String) -> String {
     cause.truncate(cause.floor_char_boundary(MAX_CAUSE_BYTES));
     cause
@@ -85,13 +91,21 @@ pub struct Health {
 impl Health {
     pub(crate) fn open(config: &ReplicaConfig) -> io::Result<Self> {
         let disk = &*config.disk;
-        if disk.list()?.is_empty() {
-            let message = "the data directory is empty. If this replica lost its data, run \
-                           `zledger server --config FILE --format replacement`; use `--format new` \
-                           only to create the cluster";
+        let stored = Identity::load(disk, &config.signer)?;
+        if stored.is_none() && !Log::has_segments(disk)? {
+            let finding = match disk.list()?.first() {
+                None => "is empty".to_owned(),
+                Some(name) => format!(
+                    "has {name:?}, but no identity and no log. Check data_directory and its mount"
+                ),
+            };
+            let message = format!(
+                "the data directory {finding}. If this replica lost its data, run \
+                 `zledger server --config FILE --format replacement`; use `--format new` only to \
+                 create the cluster"
+            );
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
-        let stored = Identity::load(disk, &config.signer)?;
         let health = Self {
             disk: config.disk.clone(),
             identity: Mutex::new(stored.unwrap_or_else(|| create_lost_identity(config))),
@@ -114,7 +128,10 @@ impl Health {
     /// Records durably what `error` shows about the data directory, and stops the node. A driver
     /// must call this with the error of any actor, or the next start may not repair the cause.
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
+        // An actor uses only files that must exist, so a missing or short one is damaged too.
+        let damage = io::Error::new(io::ErrorKind::InvalidData, error.to_string());
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
+        let error = if is_damage(error) { &damage } else { error };
         let result = match quarantine {
             Some(QuarantineError(quarantine)) => self.update_identity(|identity| {
                 identity.quarantine.get_or_insert_with(|| quarantine.clone());
@@ -136,6 +153,12 @@ impl Health {
     pub(crate) fn record_read_error(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {
             self.record_failure(error);
+        } else if error.kind() == io::ErrorKind::PermissionDenied {
+            // Only an operator can repair it, and a restart would fail.
+            let cause = truncate_cause(error.to_string());
+            if self.get_identity().last_damage.as_ref() != Some(&cause) {
+                _ = self.count_damage(cause);
+            }
         }
     }
 

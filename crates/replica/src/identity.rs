@@ -14,6 +14,8 @@ use zledger_storage::{Disk, Log};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
+use crate::health::is_damage;
+
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
 /// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
 /// first, an update without long texts changes one sector, and so a power cut cannot tear it.
@@ -90,15 +92,40 @@ impl Identity {
         }
     }
 
-    /// Reads the first intact copy, and checks that it belongs to `signer`'s replica.
+    /// Reads the intact copies, and checks that they belong to `signer`'s replica.
     pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Option<Self>> {
-        let first = read_copy(disk, FILE_NAMES[0]).transpose();
-        let Some(identity) =
-            first.or_else(|| read_copy(disk, FILE_NAMES[1]).transpose()).transpose()?
-        else {
-            return Ok(None);
+        let copies = [read_copy(disk, FILE_NAMES[0])?, read_copy(disk, FILE_NAMES[1])?];
+        copies.iter().flatten().try_for_each(|copy| copy.check_owner(signer))?;
+        Ok(copies.into_iter().flatten().reduce(Self::merge_copy))
+    }
+
+    /// Intact copies differ after an interrupted update, when either is valid, or because one is
+    /// stale. Nothing shows which is newer, so every finding of either holds.
+    fn merge_copy(self, other: Self) -> Self {
+        let get_severity = |origin: &DiskOrigin| match origin {
+            DiskOrigin::Existing => 0,
+            DiskOrigin::Replaced => 1,
+            DiskOrigin::Reformatted => 2,
+            DiskOrigin::RolledBack => 3,
         };
-        let Self { ledger, region, replica, .. } = identity;
+        let (damage_count, last_damage) =
+            (self.damage_count, self.last_damage).max((other.damage_count, other.last_damage));
+        Self {
+            is_unused: self.is_unused && other.is_unused,
+            origin: std::cmp::max_by_key(self.origin, other.origin, get_severity),
+            is_damaged: self.is_damaged || other.is_damaged,
+            needs_rebuild: self.needs_rebuild || other.needs_rebuild,
+            damage_count,
+            last_damage,
+            quarantine: self.quarantine.or(other.quarantine),
+            unrecorded_attestation: self.unrecorded_attestation.or(other.unrecorded_attestation),
+            version: self.version.max(other.version),
+            ..self
+        }
+    }
+
+    fn check_owner(&self, signer: &Signer) -> io::Result<()> {
+        let Self { ledger, region, replica, .. } = *self;
         if (ledger, region, replica) != (signer.ledger, signer.region, signer.replica) {
             return Err(io::Error::other(format!(
                 "the data directory belongs to replica {replica} of region {region} in ledger \
@@ -106,7 +133,7 @@ impl Identity {
                 signer.replica, signer.region, signer.ledger
             )));
         }
-        Ok(Some(identity))
+        Ok(())
     }
 
     /// Returns the name of a copy that is corrupt or missing.
@@ -144,13 +171,9 @@ impl Identity {
 }
 
 fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-
     let mut bytes = [0; FILE_SIZE];
     match disk.open(name).and_then(|file| file.read_at(0, &mut bytes)) {
-        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof | InvalidData) => {
-            return Ok(None);
-        }
+        Err(error) if is_damage(&error) => return Ok(None),
         result => result?,
     }
     let (hash, body) = bytes.split_at(size_of::<Hash>());

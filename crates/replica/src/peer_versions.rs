@@ -27,6 +27,11 @@ impl PeerVersions {
         self.0.lock().get(&replica).copied()
     }
 
+    /// Returns the connected replicas and this one.
+    pub fn list_replicas(&self) -> Vec<u8> {
+        self.0.lock().keys().copied().collect()
+    }
+
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {
         let versions = self.0.lock();
         set.members.keys().map(|replica| (*replica, versions.get(replica).copied())).collect()

@@ -17,7 +17,11 @@ use zledger_storage::{
 use zledger_types::encoding::Format;
 use zledger_types::{Quarantine, QuarantineKind};
 
-use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
+use crate::commit_record::{load_commit_index, store_commit_index};
+use crate::health::is_damage;
+use crate::history::{
+    BlockRecord, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
+};
 use crate::node::StoredMarker;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
@@ -78,7 +82,8 @@ pub(crate) fn recover_state(
     let suspend = |suspension| {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk)?;
-        Ok((open_state(config, disk, DiskOrigin::Replaced)?, Some(suspension)))
+        let log = Log::open(disk.clone(), config.settings.log)?;
+        Ok((open_state(config, health, disk, log, DiskOrigin::Replaced)?, Some(suspension)))
     };
     let identity = health.get_identity();
     if let Some(quarantine) = identity.quarantine {
@@ -111,11 +116,6 @@ pub(crate) fn recover_state(
     }
 }
 
-fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-}
-
 fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspension> {
     let (last_index, has_lost_tail) = (salvage.get_last_index(), salvage.has_lost_tail());
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
@@ -130,24 +130,42 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
+    // An unfinished snapshot is useless, and may be what filled the disk.
+    remove_files(&*config.disk, is_unfinished_snapshot_name)?;
+    let (writer, log) = Log::open(config.disk.clone(), config.settings.log)?;
+    detect_lost_tail(&*config.disk, log.get_last_index(), health)?;
     let origin = health.get_identity().origin;
-    let state = open_state(config, config.disk.clone(), origin)?;
+    let state = open_state(config, health, config.disk.clone(), (writer, log), origin)?;
     if state.consensus.get_trust() == Trust::Behind && origin == DiskOrigin::Existing {
         health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
     }
     Ok(state)
 }
 
+/// Marks the replica as behind if its log once reached beyond `last_index`.
+fn detect_lost_tail(disk: &dyn Disk, last_index: u64, health: &Health) -> io::Result<()> {
+    let commit_index = load_commit_index(disk);
+    if commit_index <= last_index {
+        return Ok(());
+    }
+    if health.get_identity().origin != DiskOrigin::RolledBack {
+        health.count_damage(format!(
+            "the log ends at index {last_index}, but had committed entries up to {commit_index}"
+        ))?;
+        health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
+    }
+    store_commit_index(disk, 0, true)
+}
+
 fn open_state(
     config: &ReplicaConfig,
+    health: &Health,
     disk: Arc<dyn Disk>,
+    (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
 ) -> io::Result<StoredState> {
-    // An unfinished snapshot is useless, and may be what filled the disk.
-    remove_files(&*disk, is_unfinished_snapshot_name)?;
-    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
     let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
-        load_derived(config, &disk, &log)?;
+        load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
@@ -188,22 +206,26 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
 }
 
 /// Loads the state at the latest snapshot, or at height 0, and the files as of that height.
+/// Fails with `InvalidData` unless all of them were derived from `log`.
 fn load_derived(
     config: &ReplicaConfig,
     disk: &Arc<dyn Disk>,
     log: &LogReader,
+    index_secret: &[u8; 16],
 ) -> io::Result<(LoadedSnapshot, Files, Index)> {
     let genesis = &config.genesis;
-    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| LoadedSnapshot {
-        ledger: Ledger::new(genesis.clone(), config.signer.region),
-        layout: SnapshotLayout::default(),
-        base_height: 0,
+    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
+        LoadedSnapshot::from_empty_ledger(Ledger::new(genesis.clone(), config.signer.region))
     });
     let LoadedSnapshot { ledger, layout, .. } = &snapshot;
     let index = Index::open(disk.clone(), INDEX_NAME, config.settings.index)?;
     let (height, index_height) = (ledger.height(), index.get_durable_height());
     let (last_index, term) = (log.get_last_index(), layout.term);
-    if height > index_height.min(last_index) || log.get_term(height)? != term {
+    let expected_index_height = index_height.max(index.get_discarded_height());
+    if height > expected_index_height
+        || height.max(index_height) > last_index
+        || log.get_term(height)? != term
+    {
         let message = format!(
             "the snapshot at height {height} and term {term} does not match the index (height \
              {index_height}) or the log (last index {last_index})"
@@ -211,14 +233,37 @@ fn load_derived(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let files = Files::open(disk, genesis.regions().len(), &layout.lengths)?;
+    if !snapshot.matches_files(&files)? || !is_last_header_from_log(ledger, &files, log)? {
+        let message = format!(
+            "the snapshot at height {height}, the derived files and the log are not of one history"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
     files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     Ok((snapshot, files, index))
+}
+
+/// Returns whether the last block of `ledger` has the same time in `files` and in `log`. Other
+/// events at the same time are a rewritten block, which a rebuild must not adopt.
+fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> io::Result<bool> {
+    let read_time_ms = |height: u64| match height.checked_sub(1) {
+        Some(index) => Ok(BlockRecord::decode(&files.blocks.records.read(index)?)?.header.time_ms),
+        None => io::Result::Ok(0),
+    };
+    let height = ledger.height();
+    if height == 0 {
+        return Ok(true);
+    }
+    let block = decode_block(&log.read_entries(height, height + 1, 0)?[0])?;
+    let time_ms = read_time_ms(height - 1)?.max(block.time_ms);
+    Ok([read_time_ms(height)?, ledger.time_ms()] == [time_ms; 2])
 }
 
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
     disk.sync_directory()?;
     health.update_identity(|identity| identity.needs_rebuild = false)
 }

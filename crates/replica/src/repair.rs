@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
-use zledger_storage::{LogRepair, RepairStep, Salvage};
+use zledger_storage::{LogRepair, RepairStep, Salvage, TermEnds};
 use zledger_types::ProtocolVersion;
 
 use crate::context::Context;
@@ -30,6 +30,10 @@ pub enum RepairMessage {
     Request(Gap),
     /// The answer.
     Reply(Gap, Reply),
+    /// The terms in the sender's damaged log. They can confirm entries that the recipient holds.
+    Terms(Vec<TermEnds>),
+    /// `Request`, with the creation time of the sender's cluster.
+    ClusterRequest(u64, Gap),
 }
 
 impl RepairMessage {
@@ -37,6 +41,7 @@ impl RepairMessage {
         match self {
             Self::Request(_) => ProtocolVersion::V1,
             Self::Reply(_, reply) => find_entry_version(&reply.entries),
+            Self::Terms(_) | Self::ClusterRequest(..) => ProtocolVersion::V3,
         }
     }
 }
@@ -69,6 +74,8 @@ pub(crate) struct RepairHost {
     gap: Option<Gap>,
     /// The proven peers without a leader that could not fill `gap`.
     lacking_peers: BTreeSet<u8>,
+    /// The terms in this log, and in those of the peers that are under repair too.
+    known_terms: Vec<TermEnds>,
     peer: u8,
     request_timeout_at_us: u64,
 }
@@ -76,6 +83,7 @@ pub(crate) struct RepairHost {
 impl RepairHost {
     pub fn new(repair: Option<Box<LogRepair>>) -> Self {
         Self {
+            known_terms: repair.as_ref().map_or(Vec::new(), |it| it.get_salvage().list_term_ends()),
             repair,
             gap: None,
             lacking_peers: BTreeSet::new(),
@@ -92,23 +100,65 @@ impl RepairHost {
         ports: &impl Ports,
     ) -> io::Result<()> {
         match message {
-            RepairMessage::Request(gap) if gap.indexes.start > 0 && !gap.indexes.is_empty() => {
-                let reply = match &self.repair {
-                    Some(repair) => read_from_salvage(repair.get_salvage(), &gap)?,
-                    None => match read_from_log(context, &gap) {
-                        // A leader has replaced the entries with fewer ones during the read.
-                        Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
-                        result => result?,
-                    },
-                };
-                ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
-                Ok(())
+            RepairMessage::ClusterRequest(time_ms, gap) => {
+                self.identify_cluster(context)?;
+                if !context.cluster_id.admit_message(from, Some(time_ms)) {
+                    return Ok(());
+                }
+                self.answer_request(from, gap, context, ports)
+            }
+            RepairMessage::Request(gap) if !context.cluster_id.is_superseded() => {
+                self.answer_request(from, gap, context, ports)
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
                 self.handle_reply(from, &gap, reply, context)
             }
+            RepairMessage::Terms(mut terms) => {
+                terms.retain(|ends| !self.known_terms.contains(ends));
+                if let Some(repair) = self.repair.as_mut().filter(|_| !terms.is_empty()) {
+                    self.known_terms.append(&mut terms);
+                    repair.confirm_entries(&self.known_terms);
+                    self.gap = None;
+                }
+                Ok(())
+            }
             _ => Ok(()),
         }
+    }
+
+    fn answer_request(
+        &self,
+        from: u8,
+        gap: Gap,
+        context: &Context,
+        ports: &impl Ports,
+    ) -> io::Result<()> {
+        if gap.indexes.start == 0 || gap.indexes.is_empty() {
+            return Ok(());
+        }
+        let reply = match &self.repair {
+            Some(repair) => {
+                let terms = RepairMessage::Terms(self.known_terms.clone());
+                ports.send((from, PeerMessage::Repair(terms)));
+                read_from_salvage(repair.get_salvage(), &gap)?
+            }
+            None => match read_from_log(context, &gap) {
+                // A leader has replaced the entries with fewer ones during the read.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
+                result => result?,
+            },
+        };
+        ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
+        Ok(())
+    }
+
+    /// Finds the cluster's creation time, if the start of the damaged log is intact.
+    fn identify_cluster(&self, context: &Context) -> io::Result<()> {
+        let is_unknown = context.cluster_id.get_creation_time_ms().is_none();
+        let Some(repair) = self.repair.as_ref().filter(|_| is_unknown) else { return Ok(()) };
+        let salvage = repair.get_salvage();
+        let committed = 1..salvage.get_hard_state().commit_index.saturating_add(1);
+        context.cluster_id.observe_entries(&salvage.read_entries(committed, MAX_REPLY_BYTES)?)
     }
 
     /// Returns the time of the next call. Fails with `Interrupted` when the repair is finished.
@@ -134,10 +184,16 @@ impl RepairHost {
         }
         let mut peers = context.heard_replicas.lock().clone();
         peers.extend(0..context.replica_count().max(context.replica()));
+        peers.extend(context.peer_versions.list_replicas());
         peers.remove(&context.replica());
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
-            ports.send((self.peer, PeerMessage::Repair(RepairMessage::Request(gap.clone()))));
+            self.identify_cluster(context)?;
+            let request = match context.get_creation_time_for(peer) {
+                Some(time_ms) => RepairMessage::ClusterRequest(time_ms, gap.clone()),
+                None => RepairMessage::Request(gap.clone()),
+            };
+            ports.send((peer, PeerMessage::Repair(request)));
         }
         (self.gap, self.request_timeout_at_us) = (Some(gap), now_us + REQUEST_TIMEOUT_US);
         Ok(Some(self.request_timeout_at_us))

@@ -103,6 +103,7 @@ impl<P: Ports> Replica<P> {
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
+            cluster_id: Default::default(),
             peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,

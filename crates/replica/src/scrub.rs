@@ -23,7 +23,7 @@ use zledger_types::encoding::Format;
 
 use self::position::{load_position, remove_position, store_position};
 use crate::context::Context;
-use crate::history::{ExecutedBlock, HashedFile, report_rewritten_block};
+use crate::history::{ExecutedBlock, HashedFile, History, report_rewritten_block};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -32,8 +32,6 @@ const BLOCK_COST_BYTES: u64 = 2048;
 const EVENT_COST_BYTES: u64 = 64;
 /// One step ends once it has read this much.
 const STEP_BYTES: u64 = 64 << 10;
-/// The position is stored each time this much has been verified.
-const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
 /// One read of the log returns at most this many entries, and about `STEP_BYTES`.
 const MAX_BATCH_ENTRIES: u64 = 1024;
 /// The parcels, checkpoints or resolutions that one read of a file returns.
@@ -84,30 +82,20 @@ pub(crate) struct Scrub {
     has_failed: bool,
     /// Whether the pass began in an earlier process.
     is_resumed: bool,
-    /// The bytes verified in this pass and process, and their count when the position was stored.
-    verified_bytes: u64,
-    stored_at_bytes: u64,
     /// The height of the latest snapshot, or 0 if there is no intact one.
     pub snapshot_height: u64,
 }
 
 impl Scrub {
-    pub fn new(disk: &dyn Disk, snapshot_height: u64) -> Self {
-        let position = load_position(disk);
+    pub fn new(disk: &dyn Disk, history: &History) -> Self {
+        let position = load_position(disk, &history.files.blocks.tree);
         let is_resumed = position.is_some();
         let stage = match position {
             // The start has just verified the snapshot, by loading it.
             Some(Stage::Snapshot(_)) => Stage::Mirror(MirrorCursor::default()),
             position => position.unwrap_or(Stage::Log(ScrubCursor::default())),
         };
-        Self {
-            stage,
-            has_failed: false,
-            is_resumed,
-            verified_bytes: 0,
-            stored_at_bytes: 0,
-            snapshot_height,
-        }
+        Self { stage, has_failed: false, is_resumed, snapshot_height: history.get_height() }
     }
 
     /// Returns the number of bytes verified, or `None` if the scrub should pause.
@@ -123,6 +111,7 @@ impl Scrub {
                 // An error such as a lack of file descriptors says nothing about the data.
                 Err(error) if has_failed_before => {
                     tracing::warn!(%error, "the scrub pauses");
+                    context.health.record_read_error(&error);
                     return Ok(None);
                 }
                 Err(_) => return Ok(Some(STEP_BYTES)),
@@ -131,12 +120,8 @@ impl Scrub {
                 Ok(None) => return Ok(self.finish_pass(context, &**disk).then_some(byte_count)),
             }
         }
-        self.verified_bytes += byte_count;
-        if self.verified_bytes >= self.stored_at_bytes + POSITION_INTERVAL_BYTES {
-            self.stored_at_bytes = self.verified_bytes;
-            // A full disk must not stop the scrub.
-            _ = store_position(&**disk, &self.stage);
-        }
+        // A full disk must not stop the scrub.
+        _ = store_position(&**disk, &self.stage);
         Ok(Some(byte_count))
     }
 
@@ -144,10 +129,7 @@ impl Scrub {
     /// have happened to the files while the replica was down.
     fn finish_pass(&mut self, context: &Context, disk: &dyn Disk) -> bool {
         context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
-        if self.is_resumed || self.stored_at_bytes > 0 {
-            _ = remove_position(disk);
-        }
-        (self.verified_bytes, self.stored_at_bytes) = (0, 0);
+        _ = remove_position(disk);
         std::mem::take(&mut self.is_resumed)
     }
 

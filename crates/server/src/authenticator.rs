@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rustls::pki_types::CertificateDer;
 use zledger_config::{ListingRecord, ServerConfig, load_certificates, load_signing_keys};
 use zledger_types::encoding::Format;
-use zledger_types::{Genesis, Listing, Membership, RegionId, ReplicaProof, Signer, SigningKey};
+use zledger_types::{
+    Genesis, Listing, MemberSet, Membership, RegionId, ReplicaProof, Signer, SigningKey,
+};
 
 pub(crate) struct Authenticator {
     genesis: Arc<Genesis>,
@@ -67,6 +69,11 @@ impl Authenticator {
             Ok(proof) => proof.find_listing((&self.genesis, &membership), replica, certificate),
             Err(_) => Listing::Unlisted,
         }
+    }
+
+    /// Returns the latest recorded member set, unless that is the one of the trust root.
+    pub fn get_recorded_set(&self) -> Option<MemberSet> {
+        self.lock_state().record.member_sets.last().map(|endorsed| endorsed.set.clone())
     }
 
     pub fn set_keys(&self, keys: &[SigningKey]) {

@@ -28,6 +28,8 @@ const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
+    /// The set that is stored next to the keys. A replica that repairs its log has executed none.
+    recorded_set: Option<MemberSet>,
     /// From the configuration file, by index.
     configured: Vec<SocketAddr>,
     /// The replicas that have connected, and the address that each announced.
@@ -37,7 +39,12 @@ pub(crate) struct PeerDirectory {
 impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
         let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
-        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
+        Self {
+            membership: Arc::new(membership),
+            recorded_set: None,
+            configured,
+            announced: BTreeMap::new(),
+        }
     }
 
     pub fn is_retired(&self, replica: u8) -> bool {
@@ -67,7 +74,8 @@ impl PeerDirectory {
     /// Returns the address of `replica` if it is to be dialled.
     pub fn get_address(&self, replica: u8) -> Option<SocketAddr> {
         let sets = [self.membership.get_current(), self.membership.get_signing_set(LATEST_HEIGHT)];
-        let member = sets.into_iter().find_map(|set| set.members.get(&replica));
+        let member =
+            sets.into_iter().chain(&self.recorded_set).find_map(|set| set.members.get(&replica));
         let announced = self.announced.get(&replica);
         if self.is_retired(replica) || (member.is_none() && announced.is_none()) {
             return None;
@@ -165,7 +173,10 @@ impl MemberFollower {
     /// Each update of a transport makes it check the proofs of its connections again.
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
-        self.peers.send_modify(|directory| directory.membership = membership.clone());
+        let recorded_set = self.authenticator.get_recorded_set();
+        self.peers.send_modify(|directory| {
+            (directory.membership, directory.recorded_set) = (membership.clone(), recorded_set);
+        });
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
                 let directory = build_directory(

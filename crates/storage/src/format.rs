@@ -61,6 +61,14 @@ pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
     StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)
 }
 
+/// Removes a file whose contents are no longer needed, so that its absence is no damage.
+pub(crate) fn remove_obsolete_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// A file that starts with a header, and its name for error messages.
 #[derive(Debug)]
 pub(crate) struct StoredFile {
@@ -76,14 +84,18 @@ impl StoredFile {
         magic: Magic,
         parameters: [u64; 2],
     ) -> io::Result<Self> {
+        let file = Self { name: name.to_owned(), file: disk.create(name)? };
+        file.write_header(magic, parameters).map(|()| file)
+    }
+
+    /// Replaces the header, which lies within one sector and so changes atomically.
+    pub fn write_header(&self, magic: Magic, parameters: [u64; 2]) -> io::Result<()> {
         let parameters = parameters.map(u64::to_le_bytes);
         let version = FORMAT_VERSION.to_le_bytes();
         let mut header =
             [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
         store_checksum([0, 0], &mut header);
-        let file = disk.create(name)?;
-        file.write_at(0, &header)?;
-        Ok(Self { name: name.to_owned(), file })
+        self.file.write_at(0, &header)
     }
 
     /// Opens a file that must exist, without reading its header.
@@ -139,6 +151,13 @@ impl StoredFile {
     /// Reads `size` bytes that end with a checksum, and returns them without it.
     pub fn read_block(&self, offset: u64, size: usize, position: Position) -> io::Result<Vec<u8>> {
         self.verify_block(offset, self.read_bytes(offset, size)?, position)
+    }
+
+    /// Reads the block from `offset` to the end of the file, or returns `None` if the file ends
+    /// there. Releases 0.1 and 0.2 neither write nor read such a trailer.
+    pub fn read_trailer(&self, offset: u64, position: Position) -> io::Result<Option<Vec<u8>>> {
+        let size = self.get_length()?.saturating_sub(offset) as usize;
+        (size > 0).then(|| self.read_block(offset, size, position)).transpose()
     }
 
     /// Verifies and removes the checksum of `block`, which was read from `offset`.

@@ -5,6 +5,10 @@
 //! writes full memtables as sorted immutable [runs](run), merges runs of similar size, and records
 //! the current runs in the [manifest](manifest).
 //!
+//! A missing entry is not an error, so a valid file of another index would give wrong answers.
+//! The manifest therefore has a fingerprint of each run, and one of all durable entries, which the
+//! caller supplies and must compare with its own data after [`Index::open`].
+//!
 //! # Invariant
 //!
 //! Each entry is in exactly one memtable or run of the current [`Version`]. A version is replaced
@@ -23,11 +27,13 @@ mod version;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
+pub use manifest::is_index_file_name;
 
 use crate::error::{FailureLatch, create_input_error};
 use crate::{Disk, ScrubCursor};
@@ -113,6 +119,8 @@ struct Shared {
     ingest: Mutex<Ingest>,
     jobs: Mutex<Jobs>,
     failure: FailureLatch,
+    discarded_height: u64,
+    binds_pages: AtomicBool,
 }
 
 /// The state of the insert path.
@@ -126,6 +134,7 @@ struct Ingest {
     /// All entries up to this height were inserted.
     inserted_height: u64,
     durable_height: u64,
+    durable_fingerprint: u64,
 }
 
 /// An immutable memtable, and the durable height after it is written.
@@ -148,6 +157,7 @@ impl Index {
             spare_memtable: Some(Memtable::new(options.memtable_entries)),
             inserted_height: height,
             durable_height: height,
+            durable_fingerprint: manifest.fingerprint,
             ..Ingest::default()
         };
         let shared = Shared {
@@ -158,6 +168,8 @@ impl Index {
             ingest: Mutex::new(ingest),
             jobs: Mutex::new(Jobs::new(manifest.next_run_id)),
             failure: FailureLatch::default(),
+            discarded_height: manifest.discarded_height,
+            binds_pages: false.into(),
         };
         Ok(Self { shared: Arc::new(shared) })
     }
@@ -165,6 +177,22 @@ impl Index {
     /// Returns the height up to which all entries survive a crash.
     pub fn get_durable_height(&self) -> u64 {
         self.shared.ingest.lock().durable_height
+    }
+
+    /// Returns the fingerprint that the maintainer was given for the durable height, or 0.
+    pub fn get_durable_fingerprint(&self) -> u64 {
+        self.shared.ingest.lock().durable_fingerprint
+    }
+
+    /// Returns the height up to which an index without fingerprints was discarded, or 0.
+    pub fn get_discarded_height(&self) -> u64 {
+        self.shared.discarded_height
+    }
+
+    /// Makes the checksum of each page of later runs cover the run's fingerprint, so that a single
+    /// page of another run is detected too. Releases 0.1 and 0.2 cannot read such runs.
+    pub fn bind_pages(&self) {
+        self.shared.binds_pages.store(true, Ordering::Relaxed);
     }
 
     /// Inserts all key-value pairs of `height`, unless that height is durable already. Does no I/O.
@@ -242,7 +270,7 @@ impl Index {
     pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
         let Shared { disk, name, version, .. } = &*self.shared;
         let version = version.load_full();
-        let runs = version.runs.iter().map(|cached| &cached.run);
+        let runs = version.runs.iter().map(|cached| cached.run.descriptor);
         let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
             if !version.runs.is_empty() {
                 Manifest::verify(&**disk, name)?;
@@ -253,7 +281,7 @@ impl Index {
         // After a restart, a stored cursor's id can belong to a shorter run.
         let start = start.min(run.page_count);
         let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
-        Run::open(&**disk, name, (run.id, run.page_count))?.verify_pages(start..end)?;
+        Run::open(&**disk, name, run)?.verify_pages(start..end)?;
         cursor.advance(run.id, end, run.page_count);
         Ok(Some((end - start) * PAGE_SIZE as u64))
     }

@@ -27,9 +27,9 @@ mod snapshot;
 pub use derived::{ArrayFile, RecordFile, TreeFile};
 pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
 pub use format::verify_header;
-pub use index::{Index, IndexMaintainer, IndexOptions};
+pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
+    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};

@@ -24,6 +24,7 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+mod unconfirmed;
 mod writer;
 
 use std::io;
@@ -33,6 +34,7 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
+pub use unconfirmed::TermEnds;
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -95,6 +97,14 @@ impl Log {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
         }
         Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
+    }
+
+    /// Returns whether `disk` has a file with the name of a segment, intact or not.
+    pub fn has_segments(disk: &dyn Disk) -> io::Result<bool> {
+        let is_segment = |name: &String| {
+            SegmentName::parse(name).or_else(|| repair::parse_damaged_name(name)).is_some()
+        };
+        Ok(disk.list()?.iter().any(is_segment))
     }
 
     /// Opens the log and truncates a torn tail. Everything that remains is durable.

@@ -47,7 +47,15 @@ impl RegionView {
 
     /// Returns whether any link is replaying the backlog of an outage.
     pub fn is_reconciling(&self) -> bool {
-        self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
+        self.list_reconciling_peers().next().is_some()
+    }
+
+    /// Returns the peers of those links. A link that an alarm has stopped replays nothing.
+    pub fn list_reconciling_peers(&self) -> impl Iterator<Item = &PeerView> {
+        let is_stopped = self.peers[self.membership.region.index()].alarm.is_some();
+        self.peers.iter().filter(move |peer| {
+            peer.link.mode == LinkMode::Reconciling && peer.alarm.is_none() && !is_stopped
+        })
     }
 }
 

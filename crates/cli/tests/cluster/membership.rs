@@ -186,6 +186,47 @@ async fn every_replica_of_a_region_is_replaced() {
 }
 
 #[tokio::test]
+async fn replacements_of_all_initial_replicas_repair_each_others_logs() {
+    let cluster = start_cluster(&["sg"], 3, |options| options.topology.spare_count = 3).await;
+    for index in 0..3 {
+        let url = get_url(&cluster, "sg", index + 3).await;
+        cluster.run_text(&format!("admin replace-replica sg {index} {url}")).await;
+        cluster.controller.kill(&ReplicaName::new("sg", index)).await.unwrap();
+    }
+    for number in 0..80 {
+        let reference = Some(format!("payment {number:02} ").repeat(12));
+        let request = TransferRequest { reference, ..build_transfer("sg:1:1", "sg:1:2", 1) };
+        assert_eq!(cluster.send_transfer(&request).await.status, OutcomeStatus::Settled);
+    }
+    let replicas = [3, 4, 5].map(|index| ReplicaName::new("sg", index));
+    let get_path = |replica| cluster.load_config(replica).data_directory.join("log-0000000000");
+    let find_payment = |segment: &[u8], number: u8| {
+        let text = format!("payment {number:02} ");
+        segment.windows(text.len()).position(|window| window == text.as_bytes())
+    };
+    for replica in &replicas {
+        wait_until(&format!("{replica} has stored every payment"), async || {
+            find_payment(&std::fs::read(get_path(replica)).unwrap(), 79).is_some()
+        })
+        .await;
+    }
+    for (replica, number) in replicas.iter().zip([10, 30, 50]) {
+        cluster.controller.kill(replica).await.unwrap();
+        let mut segment = std::fs::read(get_path(replica)).unwrap();
+        let offset = find_payment(&segment, number).unwrap();
+        segment[offset] ^= 3;
+        std::fs::write(get_path(replica), segment).unwrap();
+    }
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    for replica in &replicas {
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    assert_eq!(cluster.get_balances("sg:1:2").await, (80, 0));
+}
+
+#[tokio::test]
 async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
     let cluster = start_cluster(&["sg", "fra", "va"], 3, |_| {}).await;
     let before = cluster.run_json("admin members sg").await;

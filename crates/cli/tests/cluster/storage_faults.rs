@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::process::{Command, Output};
 
 use zledger_client::api::OutcomeStatus::Settled;
-use zledger_client::api::{Status, TransferRequest, TreeName};
+use zledger_client::api::{LinkMode, Status, TransferRequest, TreeName};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
@@ -196,4 +196,22 @@ async fn attested_majority_resumes_after_a_reboot() {
     })
     .await;
     cluster.check_invariants().await;
+}
+
+/// The link with the stopped region enters `Reconciling`, and can never leave it.
+#[tokio::test]
+async fn scrub_continues_after_an_alarm_about_another_region() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let [faulty, honest] = ["sg", "fra"].map(|region| ReplicaName::new(region, 0));
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    cluster.controller.save_disk(&faulty).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+    cluster.controller.kill(&faulty).await.unwrap();
+    wait_for_status(&cluster, &honest, |it| it.links["sg"].mode == LinkMode::Autonomous).await;
+    cluster.send_transfer(&build_transfer("fra:1:1", "sg:1:1", 2)).await;
+    cluster.controller.restore_region("sg").await.unwrap();
+    wait_for_status(&cluster, &honest, |status| !status.alarms.is_empty()).await;
+    let pass_count = cluster.get_newest_status("fra").await.storage.scrub_pass_count;
+    wait_for_status(&cluster, &honest, |it| it.storage.scrub_pass_count >= pass_count + 2).await;
 }

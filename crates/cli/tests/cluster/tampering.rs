@@ -419,10 +419,10 @@ async fn reorder_without_rehashing_is_detected() {
 }
 
 /// Operators who rewrite their storage would turn the scrub off, so the auditor must not need it.
-/// A drop is left out, because any read of such a block quarantines the replica.
+/// No replica exports such a block. `tests/audit/replay.rs` has the replay of one that would.
 #[tokio::test]
-async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
-    for alteration in ["edit", "reorder"] {
+async fn rewrite_without_rehashing_or_a_scrub_is_detected() {
+    for alteration in ["edit", "drop", "reorder"] {
         let fixture = start_snapshotted_region().await;
         for replica in fixture.cluster.topology.list_region_replicas("sg") {
             let path = fixture.cluster.get_replica_files(&replica).config;
@@ -430,11 +430,12 @@ async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
             fs::write(path, format!("scrub_bytes_per_second = 0\n{config}")).unwrap();
         }
         fixture
-            .restart_region(&format!("dev tamper --dir CLUSTER sg --alteration {alteration}"))
+            .assert_success(&format!("dev tamper --dir CLUSTER sg --alteration {alteration}"))
             .await;
-        fs::remove_dir_all(fixture.directory.path().join("export")).unwrap();
-        fixture.assert_success(EXPORT).await;
-        fixture.assert_finding(REPLAY, &["hash_mismatch"]).await;
+        for replica in fixture.cluster.topology.list_region_replicas("sg") {
+            fixture.wait_for_alarm(&replica, &["rewritten_block"]).await;
+        }
+        fixture.assert_finding(WATCH_PINNED, &["alarm"]).await;
     }
 }
 

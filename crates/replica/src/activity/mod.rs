@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zledger_storage::{Disk, RecordFile};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, BankId, MAX_REGION_COUNT};
+use zledger_types::{AccountId, BankId, Hash, MAX_REGION_COUNT};
 
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
@@ -140,6 +140,16 @@ impl ActivityIndex {
     /// Returns the number of nodes on each level of the tree.
     pub fn get_node_counts(&self) -> Vec<u64> {
         self.get_version().tree.levels.iter().map(|level| level.node_count).collect()
+    }
+
+    /// Returns a hash of the end of each file, as of an earlier [`Self::get_node_counts`].
+    pub fn hash_tails(&self, node_counts: &[u64]) -> io::Result<Vec<Hash>> {
+        let segment_count = node_counts.first().map_or(0, |count| count * FANOUT);
+        let mut hashes = vec![self.boundaries.hash_tail(0..segment_count)?];
+        for (level, &node_count) in self.get_version().tree.levels.iter().zip(node_counts) {
+            hashes.extend(level.hash_tails(node_count)?);
+        }
+        Ok(hashes)
     }
 
     /// Makes every earlier result of [`Self::get_node_counts`] durable.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_storage::{ArrayFile, Disk, RecordFile};
-use zledger_types::AccountId;
 use zledger_types::encoding::{Format, Tag};
+use zledger_types::{AccountId, Hash};
 
 use super::NAME_PREFIX;
 
@@ -113,6 +113,16 @@ impl Level {
         self.pages.sync()?;
         self.last_accounts.sync()?;
         self.node_ends.sync()
+    }
+
+    /// Returns a hash of the end of each file, as of `node_count` nodes.
+    pub fn hash_tails(&self, node_count: u64) -> io::Result<[Hash; 3]> {
+        let page_count = read_first_page_index(&self.node_ends, node_count)?;
+        Ok([
+            self.pages.hash_tail(0..page_count)?,
+            self.last_accounts.hash_tail(page_count)?,
+            self.node_ends.hash_tail(node_count)?,
+        ])
     }
 
     pub fn get_page_count(&self) -> u64 {

@@ -1,12 +1,14 @@
 //! The append-only files that execution derives from the log.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zledger_merkle::{NodeSource, compute_root, compute_tree_head};
 use zledger_state::Outbox;
-use zledger_storage::{Disk, RecordFile, TreeFile};
+use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Hash, RegionId, Stream};
 
@@ -14,11 +16,29 @@ use super::resolutions::Resolutions;
 use crate::activity::ActivityIndex;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
-pub(crate) const DERIVED_PREFIX: &str = "derived-";
+const DERIVED_PREFIX: &str = "derived-";
 /// Starts the name of every file of the id index.
 pub(crate) const INDEX_NAME: &str = "derived-ids";
 /// A derived file without a header.
 pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
+
+/// Returns whether a replica gives `name` to a derived file. It leaves all other files alone.
+pub(crate) fn is_derived_name(name: &str) -> bool {
+    is_append_only_name(name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
+}
+
+/// Returns whether `name` is that of one of the [`Files`].
+fn is_append_only_name(name: &str) -> bool {
+    let Some(name) = name.strip_prefix(DERIVED_PREFIX) else { return false };
+    let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
+    let is_known_stem = match stem.rsplit_once('-').filter(|it| it.1.parse::<u8>().is_ok()) {
+        Some((kind, _)) => {
+            matches!(kind, "holds" | "outcomes" | "resolutions" | "received" | "activity-level")
+        }
+        None => matches!(stem, "blocks" | "checkpoints" | "activity-segments"),
+    };
+    is_known_stem && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes")
+}
 
 /// Records, each with one leaf in a Merkle tree.
 #[derive(Clone)]
@@ -38,6 +58,11 @@ impl HashedFile {
     pub fn append(&self, record: &[u8], leaf: Hash) -> io::Result<()> {
         self.tree.append(leaf)?;
         self.records.append(record)
+    }
+
+    /// Returns the root of the tree and a hash of the last records, as of the end of `indexes`.
+    fn hash_tails(&self, indexes: Range<u64>) -> io::Result<[Hash; 2]> {
+        Ok([compute_tree_head(&self.tree, indexes.end)?.root, self.records.hash_tail(indexes)?])
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -110,17 +135,12 @@ impl Files {
                 received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
             })
         });
-        let is_own_name = |name: &String| {
-            name.starts_with(DERIVED_PREFIX)
-                && !name.starts_with(INDEX_NAME)
-                && name != SCRUB_POSITION_NAME
-        };
         Ok(Self {
             blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
             peers: peers.collect::<io::Result<_>>()?,
             activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
-            names: disk.list()?.into_iter().filter(is_own_name).collect(),
+            names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
         })
     }
 
@@ -168,6 +188,31 @@ impl Files {
             peers: peers.collect(),
             activity: self.activity.get_node_counts(),
         }
+    }
+
+    /// Returns a hash that tells these files, as of `lengths`, from those of another history. It
+    /// reads only their ends, and no hold parcel before `first_unresolved_parcels`.
+    pub fn compute_fingerprint(
+        &self,
+        lengths: &FileLengths,
+        first_unresolved_parcels: &[u64],
+    ) -> io::Result<Hash> {
+        let mut hashes = self.activity.hash_tails(&lengths.activity)?;
+        hashes.extend(self.blocks.hash_tails(0..lengths.blocks)?);
+        hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints)?);
+        let peers = self.peers.iter().zip(&lengths.peers).zip(first_unresolved_parcels);
+        for ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved) in peers {
+            hashes.extend(peer.holds.hash_tails(first_unresolved..holds)?);
+            hashes.extend(peer.outcomes.hash_tails(0..outcomes)?);
+            hashes.push(peer.resolutions.hash_tail(resolutions)?);
+            hashes.extend(peer.received_outcomes.hash_tails(0..received)?);
+        }
+        Ok(compute_root(&hashes))
+    }
+
+    /// Returns the hash of the header at `height`, which is at least 1.
+    pub fn read_header_hash(&self, height: u64) -> io::Result<Hash> {
+        self.blocks.tree.get_node(0, height - 1)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -6,6 +6,7 @@
 mod block;
 mod event_path;
 mod files;
+mod index_recovery;
 mod outcomes;
 mod payments;
 mod reader;
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
-use zledger_consensus::{Entry, LogSource};
+use zledger_consensus::LogSource;
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Event, Genesis, Hash, Position, RegionView, RequestKey};
@@ -27,8 +28,9 @@ use zledger_types::{Checkpoint, Event, Genesis, Hash, Position, RegionView, Requ
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block};
 pub(crate) use self::files::{
-    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
+    Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout, is_derived_name,
 };
+pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
 use self::resolutions::Resolution;
 
@@ -61,6 +63,7 @@ pub(crate) struct History {
     pub index: Index,
     index_hasher: SipHasher13,
     genesis: Arc<Genesis>,
+    pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
@@ -82,6 +85,7 @@ impl History {
     ) -> Self {
         Self {
             genesis,
+            index_recovery: IndexRecovery::new(&index, index_secret, view.height),
             log,
             files,
             index,
@@ -125,11 +129,13 @@ impl History {
         new_view: Option<Arc<RegionView>>,
         durable_height: u64,
     ) -> io::Result<()> {
+        self.index_recovery.check_block(block.height(), header_hash)?;
         for checkpoint in checkpoints {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
-        self.index_events(&block)?;
+        self.insert_keys(&block);
+        self.append_resolutions(&block)?;
         self.append_received_outcomes(&block)?;
         let (height, weight) = (block.height(), block.get_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
@@ -152,17 +158,23 @@ impl History {
         Ok(())
     }
 
-    /// Returns the executed block at `height`.
+    /// Returns the executed block at `height`, verified as a whole.
     pub fn read_block(&self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
+        let block = self.read_block_unhashed(height)?;
+        block.get_tree()?;
+        Ok(block)
+    }
+
+    /// Verifies only the header. The caller must verify each event that it uses.
+    fn read_block_unhashed(&self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }
-        self.read_results(&self.log.read_entries(height, height + 1, 0)?[0]).map(Arc::new)
-    }
-
-    /// Reads the stored results of the executed block in `entry`, without the cache.
-    pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
-        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
+        let entry = &self.log.read_entries(height, height + 1, 0)?[0];
+        let block =
+            Arc::new(ExecutedBlock::decode(entry, &self.files.blocks.records.read(height - 1)?)?);
+        self.verify_headers(std::slice::from_ref(&block))?;
+        Ok(block)
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
@@ -182,9 +194,19 @@ impl History {
         self.index_hasher.hash(&bytes)
     }
 
-    fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let event_count = block.record.header.events.size as usize;
-        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
+    fn insert_keys(&self, block: &ExecutedBlock) {
+        let mut pairs = Vec::with_capacity(block.record.header.events.size as usize);
+        block.visit_events(|index, event| {
+            let position = pack_position(Position { height: block.height(), index });
+            let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
+            let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
+            pairs.extend(hashes.map(|hash| (hash, position)));
+        });
+        self.index.insert(block.height(), &pairs);
+    }
+
+    fn append_resolutions(&self, block: &ExecutedBlock) -> io::Result<()> {
+        let mut resolutions = Vec::new();
         block.visit_events(|index, event| {
             let position = Position { height: block.height(), index };
             match event {
@@ -196,14 +218,9 @@ impl History {
                     let resolution = Resolution { position, is_refund: true };
                     resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
                 }
-                event => {
-                    let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
-                    let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
-                    pairs.extend(hashes.map(|hash| (hash, pack_position(position))));
-                }
+                _ => {}
             }
         });
-        self.index.insert(block.height(), &pairs);
         resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
             self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
         })

@@ -52,7 +52,7 @@ impl LoadedBlock {
             loaded.block.get_tree()?;
             return Ok(loaded.clone());
         }
-        let block = history.read_block(position.height)?;
+        let block = history.read_block_unhashed(position.height)?;
         block.prove_event(position.index)?;
         Ok(Self { block, verified_index: position.index })
     }
@@ -78,6 +78,7 @@ pub(crate) struct HistoryReader<'a> {
 impl<'a> HistoryReader<'a> {
     pub fn new(history: &'a History) -> Self {
         let (height, view) = history.get_height_and_view();
+        let height = if history.index_recovery.covers_height(height) { height } else { 0 };
         Self {
             history,
             view,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_storage::{ArrayFile, Disk};
-use zledger_types::Position;
+use zledger_types::{Hash, Position};
 
 use super::{pack_position, unpack_position};
 
@@ -32,6 +32,10 @@ impl Resolutions {
 
     pub fn len(&self) -> u64 {
         self.0.len()
+    }
+
+    pub fn hash_tail(&self, length: u64) -> io::Result<Hash> {
+        self.0.hash_tail(length)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -5,15 +5,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_consensus::LogSource;
+use zledger_merkle::{prove_range, verify_range};
+use zledger_types::encoding::Format;
 
-use super::{ExecutedBlock, History};
+use super::{ExecutedBlock, History, report_rewritten_block};
 
 /// The most blocks, and the most stored bytes after the first block, that are read at once.
 const MAX_BATCH_BLOCK_COUNT: u64 = 256;
 const MAX_BATCH_BYTES: u64 = 128 << 10;
 
 impl History {
-    /// Iterates over the executed blocks at `heights`, and ends after an error.
+    /// Iterates over the executed blocks at `heights`, verified as a whole, and ends after an error.
     pub fn scan_blocks(
         &self,
         heights: RangeInclusive<u64>,
@@ -51,6 +53,24 @@ impl History {
         let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
-        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new)).collect()
+        let blocks =
+            pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
+        let blocks = blocks.collect::<io::Result<Vec<_>>>()?;
+        self.verify_headers(&blocks)?;
+        blocks.iter().try_for_each(|block| block.get_tree().map(drop))?;
+        Ok(blocks)
+    }
+
+    /// Checks that the headers of consecutive `blocks`, at least one, lead to the root of the
+    /// header tree, which is in memory.
+    pub(super) fn verify_headers(&self, blocks: &[Arc<ExecutedBlock>]) -> io::Result<()> {
+        let (tree, first_index) = (&self.files.blocks.tree, blocks[0].height() - 1);
+        let leaves = Vec::from_iter(blocks.iter().map(|block| block.record.header.compute_hash()));
+        let (head, last_height) = (tree.head(), first_index + leaves.len() as u64);
+        let proof = prove_range(tree, first_index..last_height, head.size)?;
+        verify_range(&leaves, first_index, &proof, &head).map_err(|_| {
+            let cause = format!("a header up to height {last_height} is not in the header tree");
+            report_rewritten_block(first_index + 1, cause)
+        })
     }
 }

@@ -116,6 +116,8 @@ pub enum NodeMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
+    /// `Consensus`, with the creation time of the sender's cluster.
+    ClusterConsensus(u64, zledger_consensus::Message),
     /// A `Forward` whose submission has guarded keys.
     GuardedForward {
         /// The sender's term.
@@ -142,6 +144,9 @@ impl NodeMessage {
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
+            Self::ClusterConsensus(_, message) => {
+                find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
+            }
             Self::Clock(_) => ProtocolVersion::V2,
         }
     }

@@ -5,6 +5,7 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
+mod cluster;
 mod disk;
 mod dispatch;
 mod fanout;
@@ -73,6 +74,8 @@ pub struct Node {
     reads: Reads,
     /// The last block that was passed to the executor.
     dispatched_height: u64,
+    /// The last block that was searched for the cluster's creation time.
+    identified_height: u64,
     /// The payload size of the last block that this replica proposed.
     proposed_bytes: usize,
     /// The last height and the payload size of each dispatch that is not yet executed.
@@ -97,6 +100,7 @@ impl Node {
             leader_state: None,
             submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
+            identified_height: 0,
             proposed_bytes: 0,
             unexecuted: VecDeque::new(),
             unexecuted_bytes: 0,
@@ -111,7 +115,10 @@ impl Node {
 
     fn handle_message(&mut self, from: u8, message: NodeMessage, ports: &impl Ports) {
         match message {
-            NodeMessage::Consensus(message) => self.consensus.handle_message(from, message),
+            NodeMessage::Consensus(message) => self.handle_consensus_message(from, None, message),
+            NodeMessage::ClusterConsensus(time_ms, message) => {
+                self.handle_consensus_message(from, Some(time_ms), message)
+            }
             NodeMessage::Clock(message) => self.handle_clock_message(from, message, ports),
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Endorsement(number, signature) => {
@@ -205,6 +212,7 @@ impl Node {
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
+        self.identify_cluster()?;
         let output = self.consensus.poll_output()?;
         if let Some(marker) = output.marker {
             ports.store_marker(&StoredMarker(marker).encode())?;
@@ -218,7 +226,11 @@ impl Node {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
         self.fanout.release(now_us, |to, message| {
-            ports.send((to, PeerMessage::Node(NodeMessage::Consensus(message))));
+            let message = match self.context.get_creation_time_for(to) {
+                Some(time_ms) => NodeMessage::ClusterConsensus(time_ms, message),
+                None => NodeMessage::Consensus(message),
+            };
+            ports.send((to, PeerMessage::Node(message)));
         });
         if let Some(grant) = output.read {
             self.reads.handle_grant(grant);
@@ -231,11 +243,13 @@ impl Actor for Node {
     type Input = NodeInput;
 
     fn handle(&mut self, input: NodeInput, ports: &impl Ports) -> io::Result<()> {
+        self.identify_cluster()?;
         match input {
             NodeInput::Message(from, message) if self.context.is_suspended => {
                 self.context.heard_replicas.lock().insert(from);
                 // The repair may need a leader, whose election would otherwise wait for this voter.
-                if let NodeMessage::Consensus(message) = message
+                if let NodeMessage::Consensus(message) | NodeMessage::ClusterConsensus(_, message) =
+                    message
                     && let Some(index) = self.context.repair_commit_index
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {

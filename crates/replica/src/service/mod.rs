@@ -92,6 +92,10 @@ impl<P: Ports> Service<P> {
         loaded_blocks: &mut Vec<LoadedBlock>,
         work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
+        // A write looks its keys up without a read barrier, and must not trust a rewritten log.
+        if !self.context.is_execution_confirmed() {
+            self.wait_until_current().await?;
+        }
         if item_count > MAX_INLINE_ITEM_COUNT {
             return self.read_history(item_count, work);
         }

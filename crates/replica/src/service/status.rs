@@ -122,6 +122,12 @@ impl<P: Ports> Service<P> {
         }
         let consensus = *self.context.consensus_status.lock();
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        if consensus.leader.is_none()
+            && let Some(reason) = self.context.cluster_id.describe_wait()
+        {
+            let rejoin = consensus.rejoin_wait.map(|wait| format!("its rejoin ({wait}), and "));
+            return Some(rejoin.unwrap_or_default() + &reason);
+        }
         let membership_wait = self.get_membership_wait().map(str::to_owned);
         match (consensus.rejoin_wait, consensus.leader) {
             // Nobody contacts a replica that is no member, so every other reason would follow.

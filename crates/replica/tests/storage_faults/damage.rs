@@ -45,19 +45,21 @@ pub fn list_segments(disk: &MemoryDisk) -> Vec<String> {
     names.filter(|name| name.starts_with("log-")).filter(has_entries).collect()
 }
 
-pub fn find_text(bytes: &[u8], text: &str) -> Option<usize> {
-    bytes.windows(text.len()).position(|window| window == text.as_bytes())
-}
-
 /// Changes the reference of the first transfer, and writes the log again with valid checksums.
 pub fn rewrite_first_transfer(disk: &MemoryDisk) {
+    rewrite_log(disk, b"transfer 0000", b"Transfer 0000");
+}
+
+/// Replaces `old` with `new` in each entry, and writes the log again with valid checksums.
+pub fn rewrite_log(disk: &MemoryDisk, old: &[u8], new: &[u8]) {
     let shared: Arc<dyn Disk> = Arc::new(disk.clone());
     let (writer, reader) = Log::open(shared.clone(), LOG_OPTIONS).unwrap();
     let mut entries = reader.read_entries(1, reader.get_last_index() + 1, u64::MAX).unwrap();
     for entry in &mut entries {
-        if let Some(offset) = find_text(&entry.payload, "transfer 0000") {
-            entry.payload =
-                [&entry.payload[..offset], b"T", &entry.payload[offset + 1..]].concat().into();
+        if let Some(offset) = entry.payload.windows(old.len()).position(|window| window == old) {
+            entry.payload = [&entry.payload[..offset], new, &entry.payload[offset + old.len()..]]
+                .concat()
+                .into();
         }
     }
     remove_files(disk, "log");

@@ -2,9 +2,11 @@
 
 mod damage;
 mod devices;
+mod foreign_files;
 mod limits;
 mod members;
 mod old_blocks;
+mod other_cluster;
 mod quarantine;
 mod region;
 mod rejoin;

@@ -68,6 +68,8 @@ pub struct Machine {
     /// The log is synced only at multiples of this.
     pub sync_interval_ms: u64,
     pub is_executor_stalled: bool,
+    /// Stops the scrub, snapshots and the background work of the indexes.
+    pub is_maintenance_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
 }
@@ -124,6 +126,7 @@ impl Region {
             recovery: None,
             sync_interval_ms: 1,
             is_executor_stalled: false,
+            is_maintenance_stalled: false,
             is_isolated: false,
         };
         let mut settings = Settings {
@@ -137,13 +140,20 @@ impl Region {
         let machines = (0..replica_count).map(create_machine).collect();
         let mut region =
             Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
-        for index in region.list_indexes() {
-            region.format(index, DiskOrigin::Existing);
-        }
-        region.start_all();
-        region.fund_accounts();
-        region.send_transfers(transfer_count);
+        region.create_cluster(transfer_count);
         region
+    }
+
+    /// Reboots and formats every machine, and acknowledges `transfer_count` transfers.
+    pub fn create_cluster(&mut self, transfer_count: usize) {
+        for index in self.list_indexes() {
+            self.cut_power(index, 0);
+            self.format(index, DiskOrigin::Existing);
+        }
+        self.positions.clear();
+        self.start_all();
+        self.fund_accounts();
+        self.send_transfers(transfer_count);
     }
 
     pub fn list_indexes(&self) -> std::ops::Range<usize> {
@@ -318,13 +328,9 @@ impl Region {
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
         let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-            assert_eq!(self.submit(index, requests.clone()).unwrap(), expected, "replica {index}");
+            self.check_resends(index);
             let service = self.get_service(index);
             let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
             let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
@@ -337,6 +343,16 @@ impl Region {
             chains.iter().all(|chain| *chain == chains[0]),
             "the headers at height {height} differ"
         );
+    }
+
+    /// Checks that the replica answers a resend of each transfer with its acknowledged position.
+    #[track_caller]
+    pub fn check_resends(&mut self, index: usize) {
+        let numbers = 0..self.positions.len();
+        let requests = numbers.map(|number| build_transfer(number, get_account(0, 2))).collect();
+        let expected =
+            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
+        assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
     }
 
     fn run_step(&mut self) {
@@ -360,7 +376,12 @@ impl Region {
             is_reachable.then(|| machine.ports.clone())
         }));
         let Machine {
-            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
+            replica: Some(replica),
+            ports,
+            sync_interval_ms,
+            is_executor_stalled,
+            is_maintenance_stalled,
+            ..
         } = &mut self.machines[index]
         else {
             return Ok(());
@@ -392,7 +413,7 @@ impl Region {
         replica.gateway.poll(ports)?;
         replica.mirror.poll(ports)?;
         replica.calls.poll(ports)?;
-        replica.maintenance.poll(ports).map(drop)
+        if *is_maintenance_stalled { Ok(()) } else { replica.maintenance.poll(ports).map(drop) }
     }
 }
 

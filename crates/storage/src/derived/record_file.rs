@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use zledger_merkle::{Hash, hash_leaf};
 
 use super::ArrayFile;
 use super::block_file::BlockFile;
@@ -58,6 +59,13 @@ impl RecordFile {
         let offsets = start_of_file.into_iter().chain(ends.into_iter().map(u64::from_le_bytes));
         let result = self.records.read_blocks(&offsets.collect::<Vec<_>>());
         self.check_retained(indexes.start).and(result)
+    }
+
+    /// Returns the hash of the last records of `indexes`, which tells this file from another.
+    pub fn hash_tail(&self, indexes: Range<u64>) -> io::Result<Hash> {
+        const RECORD_COUNT: u64 = 16;
+        let start = indexes.start.max(indexes.end.saturating_sub(RECORD_COUNT));
+        Ok(hash_leaf(&self.read_range(start.min(indexes.end)..indexes.end)?.concat()))
     }
 
     /// Runs after a read, which a concurrent discard may have made fail.

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
+use rustix::io::Errno;
+
 use super::direct::DirectWriter;
 use super::{Disk, File, validate_name};
 
@@ -37,13 +39,20 @@ impl FailureHandler {
         path: &Path,
         result: io::Result<T>,
     ) -> io::Result<T> {
-        use rustix::io::Errno;
-
         result.map_err(|error| {
-            let is_disk_failure = match Errno::from_io_error(&error) {
+            let errno = Errno::from_io_error(&error);
+            let is_disk_failure = match errno {
                 Some(Errno::IO | Errno::ROFS | Errno::UCLEAN) => true,
                 Some(Errno::NOSPC | Errno::DQUOT) => false,
                 _ => operation == "sync",
+            };
+            // The file system has the name, but cannot reach the file.
+            let is_unreachable =
+                matches!(errno, Some(Errno::BADMSG | Errno::STALE | Errno::LOOP | Errno::NXIO));
+            let error = if is_unreachable && operation == "open" {
+                classify_read_error(error)
+            } else {
+                error
             };
             let error = add_context(operation, path)(error);
             if is_disk_failure {
@@ -184,14 +193,9 @@ impl FileSystemFile {
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        // A sector that the device cannot read is repaired like one with a wrong checksum.
-        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
-            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        };
         self.file
             .read_exact_at(buffer, offset)
-            .map_err(classify)
+            .map_err(classify_read_error)
             .map_err(add_context("read", &self.path))
     }
 
@@ -213,7 +217,12 @@ impl File for FileSystemFile {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+        Ok(self
+            .file
+            .metadata()
+            .map_err(classify_read_error)
+            .map_err(add_context("stat", &self.path))?
+            .len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -243,6 +252,15 @@ impl File for FileSystemFile {
                 result.map_err(Into::into),
             ),
         }
+    }
+}
+
+/// A file that cannot be read is repaired like one with a wrong checksum, unless the cause is a
+/// passing lack of resources.
+fn classify_read_error(error: io::Error) -> io::Error {
+    match Errno::from_io_error(&error) {
+        None | Some(Errno::NOMEM | Errno::NOBUFS | Errno::AGAIN | Errno::INTR) => error,
+        Some(_) => io::Error::new(io::ErrorKind::InvalidData, error),
     }
 }
 

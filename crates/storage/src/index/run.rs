@@ -7,7 +7,7 @@ use super::data_page::DataPage;
 use super::filter_page::{FilterPage, KEYS_PER_PAGE};
 use super::{PAGE_SIZE, Pair};
 use crate::Disk;
-use crate::format::{Magic, StoredFile, strip_checksum};
+use crate::format::{HEADER_SIZE, Magic, StoredFile, strip_checksum};
 
 pub(super) const MAGIC: Magic = *b"ZLIDXRUN";
 /// Pages per read of a sequential scan.
@@ -15,27 +15,42 @@ const SCAN_PAGE_COUNT: u64 = 16;
 
 pub(super) struct Run {
     pub file: StoredFile,
-    pub id: u64,
+    pub descriptor: RunDescriptor,
     pub pair_count: u64,
-    /// The index of the last page plus 1. Page 0 is the header.
-    pub page_count: u64,
 }
 
-pub(super) fn format_run_prefix(index_name: &str) -> String {
-    format!("{index_name}.run-")
+/// What the manifest records about a run.
+#[derive(Clone, Copy)]
+pub(super) struct RunDescriptor {
+    pub id: u64,
+    /// The index of the last page plus 1. Page 0 is the header.
+    pub page_count: u64,
+    /// Identifies the run's pairs. The file has it after its header.
+    pub fingerprint: u64,
+    /// Whether the checksum of each page also covers `fingerprint`.
+    pub has_bound_pages: bool,
+}
+
+impl RunDescriptor {
+    /// Returns the file identifier in the checksums of the pages.
+    pub fn get_checksum_id(&self) -> u64 {
+        if self.has_bound_pages { self.fingerprint } else { self.id }
+    }
+}
+
+/// Returns the id in `name`, if that is exactly the name of a run.
+pub(super) fn parse_run_name(index_name: &str, name: &str) -> Option<u64> {
+    name.rsplit_once('-')?.1.parse().ok().filter(|&id| format_run_name(index_name, id) == name)
 }
 
 pub(super) fn format_run_name(index_name: &str, id: u64) -> String {
-    format!("{}{id:010}", format_run_prefix(index_name))
+    format!("{index_name}.run-{id:010}")
 }
 
 impl Run {
-    /// Opens the run with the `id` and the `page_count` that the manifest recorded.
-    pub fn open(
-        disk: &dyn Disk,
-        index_name: &str,
-        (id, page_count): (u64, u64),
-    ) -> io::Result<Self> {
+    /// Opens the run that the manifest recorded as `descriptor`.
+    pub fn open(disk: &dyn Disk, index_name: &str, descriptor: RunDescriptor) -> io::Result<Self> {
+        let RunDescriptor { id, page_count, fingerprint, .. } = descriptor;
         let name = format_run_name(index_name, id);
         let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
         let (length, expected_length) =
@@ -45,7 +60,11 @@ impl Run {
                 format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
             return Err(file.report_corruption(0, cause));
         }
-        let run = Self { file, id, pair_count, page_count };
+        if file.read_bytes(HEADER_SIZE, size_of::<u64>())? != fingerprint.to_le_bytes() {
+            let cause = "its fingerprint is not the one in the manifest";
+            return Err(file.report_corruption(HEADER_SIZE, cause));
+        }
+        let run = Self { file, descriptor, pair_count };
         if pair_count == 0 || run.get_data_start() >= page_count {
             let cause = format!("{pair_count} pairs do not fit in {page_count} pages");
             return Err(run.file.report_corruption(0, cause));
@@ -77,7 +96,7 @@ impl Run {
         mut on_value: impl FnMut(u64),
     ) -> io::Result<()> {
         let mut bytes = [0; PAGE_SIZE];
-        for page_index in self.get_data_start() + first_data_page..self.page_count {
+        for page_index in self.get_data_start() + first_data_page..self.descriptor.page_count {
             self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
             for (stored_key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(key) {
                 if stored_key > key {
@@ -104,7 +123,7 @@ impl Run {
     }
 
     fn verify_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        strip_checksum([self.id, page_index], bytes)
+        strip_checksum([self.descriptor.get_checksum_id(), page_index], bytes)
             .ok_or_else(|| self.report_corruption(page_index, "checksum mismatch"))
     }
 
@@ -128,7 +147,7 @@ impl RunScanner {
     }
 
     pub fn read_pair(&mut self) -> io::Result<Option<Pair>> {
-        if self.pairs.len() == 0 && self.next_page_index < self.run.page_count {
+        if self.pairs.len() == 0 && self.next_page_index < self.run.descriptor.page_count {
             self.read_pages()?;
         }
         Ok(self.pairs.next())
@@ -136,7 +155,7 @@ impl RunScanner {
 
     #[cold]
     fn read_pages(&mut self) -> io::Result<()> {
-        let page_count = SCAN_PAGE_COUNT.min(self.run.page_count - self.next_page_index);
+        let page_count = SCAN_PAGE_COUNT.min(self.run.descriptor.page_count - self.next_page_index);
         let mut pages = vec![0; page_count as usize * PAGE_SIZE];
         self.run.file.read_exact(self.next_page_index * PAGE_SIZE as u64, &mut pages)?;
         let mut pairs = Vec::new();

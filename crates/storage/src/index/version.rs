@@ -66,12 +66,13 @@ impl Version {
         mut runs: Vec<Arc<Run>>,
         cache_bytes: u64,
     ) -> Vec<CachedRun> {
-        runs.sort_by_key(|run| (run.pair_count, run.id));
+        runs.sort_by_key(|run| (run.pair_count, run.descriptor.id));
         let mut remaining_page_count = cache_bytes / PAGE_SIZE as u64;
         let allocate_pages = |run: Arc<Run>| {
             let page_count = run.get_filter_page_count().min(remaining_page_count);
             remaining_page_count -= page_count;
-            let previous = self.runs.iter().find(|cached| cached.run.id == run.id);
+            let previous =
+                self.runs.iter().find(|cached| cached.run.descriptor.id == run.descriptor.id);
             let mut pages = previous.map_or(Vec::new(), |cached| cached.filter_pages.to_vec());
             pages.resize_with(page_count as usize, OnceLock::new);
             CachedRun { run, filter_pages: pages.into() }

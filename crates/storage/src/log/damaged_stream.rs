@@ -8,10 +8,12 @@ use bytes::Bytes;
 
 use super::layout::Layout;
 use super::sector::{
-    PAYLOAD_SIZE, correct_flipped_bit, decode_sector, get_file_offset, get_sector_index,
+    PAYLOAD_SIZE, correct_flipped_bit, decode_sector, flip_bit_until_valid, get_file_offset,
+    get_sector_index,
 };
 use super::segment::{Segment, SegmentName};
 use crate::disk::SECTOR_SIZE;
+use crate::format::{HEADER_SIZE, strip_checksum};
 use crate::{Disk, File};
 
 /// Sectors per read. A read error makes only these unreadable.
@@ -20,6 +22,7 @@ const READ_SECTOR_COUNT: usize = 64;
 const MAX_CORRECTION_COUNT: usize = 64;
 
 /// A segment's stream, with zeros for the sectors that hold no valid data.
+#[derive(Default)]
 pub(super) struct DamagedStream {
     bytes: Bytes,
     /// The payload length of each sector: 0 if it is unwritten, and `None` if it is corrupt.
@@ -45,7 +48,10 @@ impl DamagedStream {
             segment.is_none() || name.first_index.is_some() && sealed_layout.is_none();
         let (mut bytes, mut payload_lengths) = (Vec::new(), Vec::new());
         let (mut attempt_count, mut corrections) = (0, Vec::new());
-        visit_sectors(&*disk.open(&name.to_string())?, |index, mut sector| {
+        let Some(file) = accept_corruption(disk.open(&name.to_string()))? else {
+            return Ok(Self { has_damage: true, ..Self::default() });
+        };
+        visit_sectors(&*file, |index, mut sector| {
             let is_intact = |bytes: &[u8]| {
                 bytes == [0; SECTOR_SIZE] || decode_sector(name.sequence, index, bytes).is_some()
             };
@@ -67,7 +73,10 @@ impl DamagedStream {
             boundaries.extend(decoded.map(|decoded| decoded.durable_offset));
         })?;
         has_damage |= attempt_count > 0 || payload_lengths.contains(&None);
-        let file = disk.open(&name.to_string())?;
+        // What destroyed the header may also have zeroed every sector after it.
+        if segment.is_none() && boundaries.is_empty() && !has_correctable_header(&*file) {
+            payload_lengths.fill(None);
+        }
         for (index, sector) in corrections {
             file.write_at(get_file_offset(index), &sector)?;
             file.sync()?;
@@ -106,6 +115,14 @@ fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&mut [u8]>))
         }
     }
     Ok(())
+}
+
+/// Returns whether at most one bit of the header of `file` is wrong.
+fn has_correctable_header(file: &dyn File) -> bool {
+    let is_valid = |header: &[u8]| strip_checksum([0, 0], header).is_some();
+    let mut header = [0; HEADER_SIZE as usize];
+    file.read_at(0, &mut header).is_ok()
+        && (is_valid(&header) || flip_bit_until_valid(&mut header, is_valid))
 }
 
 fn accept_corruption<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -100,6 +100,7 @@ fn resume_segment(
     let size = options.get_segment_size(scan.segment.sequence);
     scan.segment.write_zeros(scan.segment.file.get_length()?..size)?;
     scan.rewrite_tail(replay.end_offset)?;
+    scan.segment.record_length()?;
     for name in spare_names.iter().rev() {
         disk.remove(&name.to_string())?;
         disk.sync_directory()?;

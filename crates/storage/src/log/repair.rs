@@ -16,7 +16,7 @@ use std::ops::Range;
 use zledger_consensus::{Entry, HardState};
 
 use super::segment::{Segment, SegmentName};
-use super::{Log, LogOptions, LogWriter, Salvage};
+use super::{Log, LogOptions, LogWriter, Salvage, TermEnds};
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
@@ -72,6 +72,12 @@ impl LogRepair {
     /// Returns the intact entries of the damaged log.
     pub fn get_salvage(&self) -> &Salvage {
         &self.salvage
+    }
+
+    /// Treats the unconfirmed entries as intact that `logs` show to be part of this log. Each of
+    /// `logs` describes a state that the log of some replica of the same region had.
+    pub fn confirm_entries(&mut self, logs: &[TermEnds]) {
+        self.salvage.confirm_entries(logs);
     }
 
     /// Copies about 4 MiB of intact entries, unless the next entry is missing.
@@ -133,11 +139,15 @@ pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
         change_phase(disk, &phase_name, Some(RENAMING_NAME))?;
     }
     for name in disk.list()? {
-        if let Some(original_name) = name.strip_prefix(DAMAGED_PREFIX) {
-            disk.rename(&name, original_name)?;
+        if let Some(original_name) = parse_damaged_name(&name) {
+            disk.rename(&name, &original_name.to_string())?;
         }
     }
     change_phase(disk, RENAMING_NAME, None)
+}
+
+pub(super) fn parse_damaged_name(name: &str) -> Option<SegmentName> {
+    SegmentName::parse(name.strip_prefix(DAMAGED_PREFIX)?)
 }
 
 fn parse_copying_name(name: &str) -> Option<u64> {
@@ -160,6 +170,6 @@ fn change_phase(disk: &dyn Disk, old_name: &str, new_name: Option<&str>) -> io::
 
 fn remove_damaged_segments(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list()?;
-    let mut damaged = names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
+    let mut damaged = names.iter().filter(|name| parse_damaged_name(name).is_some());
     damaged.try_for_each(|name| disk.remove(name))
 }

@@ -6,7 +6,8 @@
 //! something that looks like a record, because clients choose the payloads.
 //!
 //! A gap may have replaced entries before it. Those are kept only if they were committed, or have
-//! the term of the first entry after the gap, so that one leader's log contains both.
+//! the term of the first entry after the gap, so that one leader's log contains both. The others
+//! are [unconfirmed](super::unconfirmed).
 //!
 //! Valid checksums do not make a segment intact. Its name and its seal must also describe its
 //! records, or else reads would fail again after every recovery.
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
+use super::TermEnds;
 use super::damaged_stream::DamagedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::record::{Record, decode_record, get_record_size};
@@ -36,17 +38,21 @@ pub struct Salvage {
     /// The first index for which those segments have no current entry.
     pub(super) first_copied_index: u64,
     /// Ascending by index.
-    runs: Vec<Run>,
+    pub(super) runs: Vec<Run>,
+    /// The runs with entries that a later gap may have replaced.
+    pub(super) unconfirmed_runs: Vec<Run>,
+    /// The state of the log before each such gap.
+    pub(super) earlier_states: Vec<TermEnds>,
     hard_state: HardState,
     position: StreamPosition,
     is_damaged: bool,
 }
 
 /// Consecutive entries of one term in one range of a segment's stream.
-#[derive(Debug)]
-struct Run {
-    indexes: Range<u64>,
-    term: u64,
+#[derive(Clone, Debug)]
+pub(super) struct Run {
+    pub indexes: Range<u64>,
+    pub term: u64,
     segment_index: usize,
     bytes: Range<u64>,
 }
@@ -82,6 +88,8 @@ impl Salvage {
             intact_count: 0,
             first_copied_index: 1,
             runs: Vec::new(),
+            unconfirmed_runs: Vec::new(),
+            earlier_states: Vec::new(),
             hard_state: HardState::default(),
             position: StreamPosition::Complete,
             is_damaged: false,
@@ -110,6 +118,7 @@ impl Salvage {
         if end != StreamEnd::Unwritten {
             salvage.record_gap();
         }
+        salvage.confirm_entries(&[]);
         Ok(salvage)
     }
 
@@ -241,6 +250,9 @@ impl Salvage {
         if let StreamPosition::AfterGap(commit_index) = self.position {
             self.position = StreamPosition::AfterEntry;
             if self.runs.last().is_some_and(|run| run.term != entry.term) {
+                self.earlier_states.push(TermEnds::from_runs(&self.runs));
+                let uncommitted_runs = self.list_runs_from(commit_index + 1).to_vec();
+                self.unconfirmed_runs.extend(uncommitted_runs);
                 self.remove_entries_from(commit_index + 1);
             }
         }

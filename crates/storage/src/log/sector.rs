@@ -78,10 +78,15 @@ pub(super) fn correct_flipped_bit(sequence: u64, index: u64, sector: &mut [u8]) 
         sector.fill(0);
         return true;
     }
-    (0..8 * sector.len()).any(|bit| {
-        sector[bit / 8] ^= 1 << (bit % 8);
-        let is_valid = decode_sector(sequence, index, sector).is_some();
-        sector[bit / 8] ^= u8::from(!is_valid) << (bit % 8);
+    flip_bit_until_valid(sector, |sector| decode_sector(sequence, index, sector).is_some())
+}
+
+/// Flips the bit of `block` after which it `is_valid`. Returns `false` if there is none.
+pub(super) fn flip_bit_until_valid(block: &mut [u8], is_valid: impl Fn(&[u8]) -> bool) -> bool {
+    (0..8 * block.len()).any(|bit| {
+        block[bit / 8] ^= 1 << (bit % 8);
+        let is_valid = is_valid(block);
+        block[bit / 8] ^= u8::from(!is_valid) << (bit % 8);
         is_valid
     })
 }

@@ -35,13 +35,15 @@ impl SegmentName {
         Ok(names)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    /// Accepts only the exact form that is written, so that no other file passes as a segment.
+    pub fn parse(name: &str) -> Option<Self> {
         let numbers = name.strip_prefix("log-")?;
         let (sequence, first_index) = match numbers.split_once('-') {
             Some((sequence, first_index)) => (sequence, Some(first_index.parse().ok()?)),
             None => (numbers, None),
         };
         Some(Self { sequence: sequence.parse().ok()?, first_index })
+            .filter(|parsed| parsed.to_string() == name)
     }
 }
 
@@ -80,6 +82,12 @@ impl Segment {
             return Err(file.report_corruption(length, cause));
         }
         Ok(Self { sequence, file })
+    }
+
+    /// Stores the file's length, which must be durable, as the least that [`Self::open`] accepts.
+    pub fn record_length(&self) -> io::Result<()> {
+        self.file.write_header(MAGIC, [self.sequence, self.file.get_length()?])?;
+        self.file.sync()
     }
 
     /// Gives the segment its sealed name. Recovery repeats the rename if a crash reverts it.

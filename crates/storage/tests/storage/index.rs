@@ -52,7 +52,7 @@ fn check_contents(index: &Index, height: u64) -> io::Result<()> {
 
 fn flush_index(index: &Index, height: u64) {
     index.request_flush(height);
-    while index.get_maintainer().run_step().unwrap() {}
+    while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {}
     assert_eq!(index.get_durable_height(), height);
 }
 
@@ -78,7 +78,7 @@ fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -
             index.request_flush(height);
         }
         if rng.random_bool(0.4) {
-            let result = index.get_maintainer().run_step();
+            let result = index.get_maintainer().run_step(|height| Ok(Some(height)));
             *durable = index.get_durable_height();
             result.inspect_err(|_| check_contents(&index, height.max(*durable)).unwrap())?;
         }
@@ -164,7 +164,7 @@ fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
         index.insert(height, &generate_pairs(height));
         index.request_flush(height);
         while index.get_durable_height() < height || index.is_backlogged() {
-            maintainer.run_step().unwrap();
+            maintainer.run_step(|height| Ok(Some(height))).unwrap();
         }
     }
     let file_count = disk.list().unwrap().len();
@@ -196,7 +196,7 @@ fn lookup_sees_each_insert_once_during_flushes_and_merges() {
         thread::scope(|inner_scope| {
             inner_scope.spawn(|| {
                 while !writer.is_finished() {
-                    index.get_maintainer().run_step().unwrap();
+                    index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap();
                 }
             });
             let mut rng = SmallRng::seed_from_u64(0);

@@ -199,3 +199,35 @@ fn segment_whose_name_has_a_wrong_first_index_is_repaired() {
         }
     }
 }
+
+#[test]
+fn truncation_of_a_first_or_repaired_segment_loses_the_tail() {
+    for seed in 0..100 {
+        let log = WrittenLog::generate(&mut SmallRng::seed_from_u64(seed));
+        for _ in 0..2 {
+            let disk = log.disk.deep_copy();
+            let name = disk.list().unwrap().pop().unwrap();
+            disk.open(&name).unwrap().set_length(512).unwrap();
+            assert_corruption(read_log(&disk), &name);
+            assert!(Salvage::scan(share_disk(&disk)).unwrap().has_lost_tail(), "seed {seed}");
+            log.repair(&log.disk).unwrap();
+        }
+    }
+}
+
+#[test]
+fn zeroed_active_segment_loses_the_tail_and_a_zeroed_spare_does_not() {
+    for seed in 0..100 {
+        let log = WrittenLog::generate(&mut SmallRng::seed_from_u64(seed));
+        let (_, reader) = Log::open(share_disk(&log.disk), OPTIONS).unwrap();
+        reader.get_preallocator().run_step(0).unwrap();
+        let names = log.disk.list().unwrap();
+        let [.., active, spare] = &names[..] else { panic!("{names:?} lacks a spare") };
+        for name in [active, spare] {
+            let disk = log.disk.deep_copy();
+            disk.open(name).unwrap().write_at(0, &vec![0; read_file(&disk, name).len()]).unwrap();
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            assert_eq!(salvage.has_lost_tail(), name == active, "seed {seed}, {name}");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# A stale or foreign file hid settled transfers
+
+**Found by.** An independent test of disk faults.
+
+**How it showed.** With an `identity` from before a format, or a peer's index run, a replica
+answered 404 for a settled transfer, and its resend was paid again.
+
+**Cause.** A checksum covered a position in a file, but nothing tied the file to the chain or to the
+secret of the id index. A key that the index lacks is no error.
+
+**Fix.** Each derived file is named by a fingerprint in the file above it, up to the log
+(docs/storage.md, Fingerprints), and a mismatch takes the usual path of a rebuild. The index of an
+earlier release has none, so it is filled again from the verified blocks; the snapshot stays.
+Siblings:
+
+- A stale first identity copy ended a quarantine. The findings of both copies now hold.
+- Snapshots and append-only files of an earlier cluster were used, or got an intact log quarantined.
+- The scrub's stored position was trusted. It is now compared with the header tree.
+
+A random salt in every checksum was simpler, but release 0.2.0 would report such files as damaged
+after a rollback of the binary. The fingerprints are therefore in bytes that it ignores, and pages
+get the salt only from protocol version 3 on.
+
+**Tests.** `storage_faults::foreign_files`. The compatibility test no longer requires that the index
+files of a release are kept; it still requires its snapshot, its answers and no finding.
+
+**Cost and limits.** One pass over the history at the upgrade, during which the replica votes but
+does not answer. It was not timed on a large history. An append-only file is identified by its tree
+or its last 16 records or 256 items, so foreign bytes in its middle are found only for blocks and
+index pages. A snapshot of an earlier release is compared with the log alone. The mirror's files
+have no fingerprint.
