@@ -3,14 +3,15 @@
 //! A file is named after its first height, and holds a hash and the encoded [`LogPage`]. The
 //! manifest is replaced after each file, so an interrupted backup is valid and can be resumed.
 
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::{Deserialize, Serialize};
-use zledger_config::{Access, create_directory, read_json, write_file, write_json};
+use zledger_config::{
+    Access, create_directory, is_temporary_name, read_json, write_file, write_json,
+};
 use zledger_consensus::Entry;
 use zledger_merkle::hash_leaf;
 use zledger_replica::LogPage;
@@ -220,12 +221,6 @@ pub(crate) fn decode_member_set(base64: &str) -> Result<EndorsedMemberSet> {
     Ok(EndorsedMemberSet::decode(&BASE64_STANDARD.decode(base64)?)?)
 }
 
-/// Returns whether `name` is one that an interrupted [`write_file`] leaves.
-fn is_temporary_name(name: &OsStr) -> bool {
-    let suffix = name.as_encoded_bytes().strip_prefix(b".tmp");
-    suffix.is_some_and(|suffix| suffix.len() == 6 && suffix.iter().all(u8::is_ascii_alphanumeric))
-}
-
 fn check_heights(entries: &[Entry], first_height: u64) -> Result<()> {
     let is_consecutive = entries.iter().zip(first_height..).all(|(it, height)| it.index == height);
     ensure!(
@@ -260,8 +255,9 @@ pub(crate) mod tests {
     fn new_volume_and_interrupted_write_are_no_foreign_files() {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir(directory.path().join("lost+found")).unwrap();
-        for _ in 0..2 {
-            let (_, path) = tempfile::NamedTempFile::new_in(&directory).unwrap().keep().unwrap();
+        for name in [".backup.json.tmp-a1B2c3", ".tmpa1B2c3"] {
+            let path = directory.path().join(name);
+            fs::write(&path, "").unwrap();
             open_archive(directory.path()).unwrap();
             assert!(!path.exists());
         }

@@ -1,5 +1,6 @@
 //! Bounded reads and atomic, durable writes of small files.
 
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -58,6 +59,15 @@ pub(crate) fn remove_temporary_files(path: &Path) -> Result<(), ConfigError> {
 /// The name is cut, so that the result fits into the 255 bytes of a file name.
 fn format_temporary_prefix(path: &Path) -> String {
     format!(".{:.60}.tmp-", path.file_name().unwrap_or_default().to_string_lossy())
+}
+
+/// Returns whether a killed [`write_file`] leaves such a name. Up to release 0.2.0, its prefix was `.tmp`.
+pub fn is_temporary_name(name: &OsStr) -> bool {
+    name.as_encoded_bytes().split_last_chunk::<6>().is_some_and(|(prefix, random)| {
+        let has_prefix =
+            prefix == b".tmp" || (prefix.starts_with(b".") && prefix.ends_with(b".tmp-"));
+        has_prefix && random.iter().all(u8::is_ascii_alphanumeric)
+    })
 }
 
 /// Opens `path` with `options`, and makes it private before anything is written, also if it existed.
@@ -153,4 +163,17 @@ pub(crate) fn resolve_paths<'a>(
         *path = directory.join(&*path);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_of_a_temporary_file_is_recognized() {
+        let prefix = format_temporary_prefix(Path::new("backup.json"));
+        let file = tempfile::NamedTempFile::with_prefix(prefix).unwrap();
+        assert!(is_temporary_name(file.path().file_name().unwrap()));
+        assert!(!is_temporary_name("notes.tmp-a1B2c3".as_ref()));
+    }
 }
