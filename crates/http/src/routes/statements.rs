@@ -136,10 +136,7 @@ async fn open_dated_statement<B: Backend>(
             // The leader's clock is ahead of this replica's estimate.
             (interim, _) = create_query();
         } else if cursor.is_closed || is_future {
-            return Ok(StatementCursor {
-                is_closed: cursor.is_closed && interim == query,
-                ..cursor
-            });
+            return Ok(StatementCursor { is_closed: false, ..cursor });
         }
         if start.elapsed() > INTERIM_TIMEOUT {
             let cause = "ledger time is paused, so an interim camt.053 has no exact end; give an \

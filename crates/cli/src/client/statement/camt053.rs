@@ -43,7 +43,7 @@ pub async fn find_interim_end(
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(Some(end).filter(|&end| Some(end) != to))
+    Ok(Some(end))
 }
 
 /// Adds the ids of the payments of protocol version 1, which a JSON statement omits. Only their

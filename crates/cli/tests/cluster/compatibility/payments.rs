@@ -65,3 +65,13 @@ async fn statement_of_a_version_1_payment_is_that_of_release_0_1() {
         assert!(camt.contains("<EndToEndId>E<"), "{camt}");
     }
 }
+
+#[tokio::test]
+async fn payment_of_release_0_2_0_is_not_paid_again_under_another_uetr() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    for (amount, expected) in [(10, "RJCT AM05"), (11, "ACSC")] {
+        let message = format_message(&[&Payment::new("sg:1:9", "sg:4:1200", amount)]);
+        let message = message.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>");
+        assert_eq!(send_message(cluster.get_client("bank-1"), message).await.unwrap(), [expected]);
+    }
+}

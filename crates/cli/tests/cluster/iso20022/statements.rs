@@ -108,6 +108,8 @@ async fn interim_statement_has_exactly_the_entries_before_its_end() {
     let pull_statements = async {
         let mut from = Timestamp::UNIX_EPOCH.to_string();
         for index in 0..20 {
+            // In an idle region, a period stays open for long after its end.
+            is_done.set(index >= 16);
             let transfer = build_transfer("sg:1:1", "sg:2:1", 1);
             cluster.send_transfer(&transfer).await;
             let query = format!("from={from}&format=camt053");
@@ -118,12 +120,13 @@ async fn interim_statement_has_exactly_the_entries_before_its_end() {
             };
             from = list_texts(&interim, "<ToDtTm>").concat();
             let closed = read_statement(&cluster, "sg:2:1", &format!("{query}&to={from}")).await;
+            assert!(closed.contains("CLBD"), "entries can still be booked before {from}");
+            assert_ne!(list_texts(&interim, "<MsgId>"), list_texts(&closed, "<MsgId>"));
             assert_eq!(list_texts(&interim, "<ClrSysRef>"), list_texts(&closed, "<ClrSysRef>"));
             assert!(
                 interim.contains("ITBD") && interim.contains(&transfer.id.simple().to_string())
             );
         }
-        is_done.set(true);
     };
     tokio::join!(pull_statements, run_load(), run_load(), run_load());
 }
