@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub recovered_height: u64,
     /// The highest height at which this replica's head matched a certified one.
     pub confirmed_height: AtomicU64,
+    /// False while the accounts are from a snapshot that the peers have not confirmed.
+    pub are_accounts_confirmed: AtomicBool,
     pub history: History,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
@@ -116,10 +118,11 @@ impl Context {
         view.administration.link.unwrap_or(self.settings.link)
     }
 
-    /// Returns whether a certified head confirms all that was read from the disk at the start.
+    /// Returns whether a certified head and the peers confirm what the start read from the disk.
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
         self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
+            && self.are_accounts_confirmed.load(Ordering::Relaxed)
     }
 
     /// Returns the kind of the executed alarm that says that this region lost or forked its history.

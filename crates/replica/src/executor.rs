@@ -10,6 +10,7 @@ use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
 use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
 
+use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
 use crate::restore::is_restored_between;
@@ -35,6 +36,8 @@ pub enum ExecutorInput {
     LargeQuery(Query),
     /// Gives the mirror the accounts that changed after this height, as of the next seal.
     RequestScan(u64),
+    /// A message from the replica with the index.
+    Accounts(u8, AccountMessage),
 }
 
 /// The execution actor.
@@ -49,6 +52,7 @@ pub struct Executor {
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
+    account_check: AccountCheck,
 }
 
 impl Executor {
@@ -63,6 +67,7 @@ impl Executor {
             deferred: VecDeque::new(),
             large_queries: VecDeque::new(),
             schedule: SnapshotSchedule::default(),
+            account_check: AccountCheck::default(),
         }
     }
 
@@ -93,6 +98,11 @@ impl Executor {
         let status = *self.context.consensus_status.lock();
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        if seal.is_some() {
+            let (height, digest) = (entry.index, self.ledger.get_accounts_digest());
+            self.account_check
+                .record_sample(Sample { height, header_hash, digest }, &self.context)?;
+        }
         if let Some(view) = new_view {
             match seal {
                 Some(seal) => self.publish_seal(seal, view, entry.term, ports),
@@ -205,6 +215,9 @@ impl Executor {
                         ports.send(NodeInput::Executed);
                     }
                 }
+                ExecutorInput::Accounts(from, message) => {
+                    self.account_check.handle_message(from, message, &self.context, ports)?;
+                }
                 ExecutorInput::LargeQuery(query) => self.large_queries.push_back(query),
                 ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
             }
@@ -217,7 +230,10 @@ impl Actor for Executor {
     type Input = ExecutorInput;
 
     fn handle(&mut self, input: ExecutorInput, ports: &impl Ports) -> io::Result<()> {
-        self.deferred.push_back(input);
+        // A query is repeated, and would otherwise accumulate behind the id index.
+        if !matches!(input, ExecutorInput::Accounts(..)) || self.context.history.can_append() {
+            self.deferred.push_back(input);
+        }
         self.handle_deferred(ports)
     }
 
@@ -235,7 +251,8 @@ impl Actor for Executor {
             (true, false) => Some(TICK_US),
             (true, true) => None,
         };
-        Ok(delay_us.map(|delay_us| ports.now().monotonic_us + delay_us))
+        let wake_time_us = delay_us.map(|delay_us| ports.now().monotonic_us + delay_us);
+        Ok(wake_time_us.into_iter().chain(self.account_check.poll(&self.context, ports)).min())
     }
 
     fn is_on_write_path(&self) -> bool {

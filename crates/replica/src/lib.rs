@@ -14,6 +14,7 @@
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
+mod account_check;
 mod activity;
 mod actor;
 mod calls;

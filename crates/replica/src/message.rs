@@ -6,11 +6,12 @@ use zledger_consensus::Entry;
 use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
+use crate::account_check::AccountMessage;
 use crate::calls::CallMessage;
 use crate::certifier::SealMessage;
 use crate::node::NodeMessage;
 use crate::repair::RepairMessage;
-use crate::{CallInput, Effect, GatewayInput, MirrorInput, NodeInput};
+use crate::{CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput};
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum PeerMessage {
     Call(Box<CallMessage>),
     /// Entries for a damaged log.
     Repair(RepairMessage),
+    /// Digests of all accounts.
+    Accounts(AccountMessage),
 }
 
 impl Format for PeerMessage {
@@ -37,6 +40,7 @@ impl Format for PeerMessage {
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
+            Self::Accounts(_) => ProtocolVersion::V3,
         }
     }
 }
@@ -49,6 +53,7 @@ impl PeerMessage {
             Self::Seal(message) => GatewayInput::Seal(message).into(),
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
             Self::Repair(message) => CallInput::Repair(from, message).into(),
+            Self::Accounts(message) => ExecutorInput::Accounts(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
         }
     }

@@ -90,6 +90,7 @@ impl<P: Ports> Replica<P> {
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),
+            are_accounts_confirmed: (ledger.height() == 0).into(),
             limiter: Arc::new(Limiter::new(&ledger)),
             history: History::new(
                 genesis.clone(),

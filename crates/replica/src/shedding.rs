@@ -7,7 +7,7 @@
 use zledger_types::Account;
 
 use crate::gateway_host::RoutedMessage;
-use crate::{CallInput, Effect, GatewayInput, MirrorInput};
+use crate::{CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput};
 
 /// An estimate of the memory of a view, a head or a proof.
 const RECORD_BYTES: usize = 4 << 10;
@@ -25,16 +25,19 @@ pub enum SheddingClass {
     MirrorMessages,
     /// Calls from other replicas and regions, and their results.
     CallMessages,
+    /// Queries for the digest of all accounts, and their replies.
+    AccountMessages,
 }
 
 impl SheddingClass {
     /// All classes, indexed by `SheddingClass as usize`.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::GatewayViews,
         Self::GatewayMessages,
         Self::MirrorSeals,
         Self::MirrorMessages,
         Self::CallMessages,
+        Self::AccountMessages,
     ];
 
     /// The most that the queued inputs of one class may occupy.
@@ -63,6 +66,7 @@ impl Effect {
                 MirrorInput::ReplicaMessage(_, payload) | MirrorInput::RegionMessage(_, payload),
             ) => (MirrorMessages, payload.len()),
             Self::Call(CallInput::Message(_)) => (CallMessages, RECORD_BYTES),
+            Self::Executor(ExecutorInput::Accounts(..)) => (AccountMessages, RECORD_BYTES),
             _ => return None,
         })
     }

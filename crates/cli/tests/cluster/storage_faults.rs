@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Output};
 
-use zledger_client::api::OutcomeStatus::Settled;
+use zledger_client::api::OutcomeStatus::{Refunded, Settled};
 use zledger_client::api::{LinkMode, Status, TransferRequest, TreeName};
 use zledger_testbed::ReplicaName;
 
@@ -214,4 +215,25 @@ async fn scrub_continues_after_an_alarm_about_another_region() {
     wait_for_status(&cluster, &honest, |status| !status.alarms.is_empty()).await;
     let pass_count = cluster.get_newest_status("fra").await.storage.scrub_pass_count;
     wait_for_status(&cluster, &honest, |it| it.storage.scrub_pass_count >= pass_count + 2).await;
+}
+
+#[tokio::test]
+async fn refund_that_is_edited_into_a_release_is_not_reported_as_settled() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    let transfer = build_transfer("sg:1:1", "fra:1:404", 5);
+    cluster.send_transfer(&transfer).await;
+    assert_eq!(cluster.wait_until_final(&transfer).await.0, Refunded);
+    let directory = cluster.load_config(&ReplicaName::new("sg", 0)).data_directory;
+    let path = directory.join("derived-resolutions-1");
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    // The item ends with its refund flag, and its CRC-32 follows.
+    let (offset, mut bytes) = (48, [0; 5]);
+    wait_until("the item is written", async || file.metadata().unwrap().len() > offset).await;
+    file.read_exact_at(&mut bytes, offset).unwrap();
+    assert_eq!(bytes[0], 1);
+    // A CRC is linear, so this change of the last bit has a fixed effect on the checksum.
+    bytes.iter_mut().zip([1, 0x96, 0x30, 0x07, 0x77]).for_each(|(byte, mask)| *byte ^= mask);
+    file.write_all_at(&bytes, offset).unwrap();
+    assert_eq!(cluster.get_transfer(&transfer).await.status, Refunded);
 }

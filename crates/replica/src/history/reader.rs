@@ -10,7 +10,6 @@ use zledger_types::{
     RequestKey, Status, Transfer,
 };
 
-use super::resolutions::Resolution;
 use super::{ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
@@ -198,13 +197,7 @@ impl<'a> HistoryReader<'a> {
             Event::Request { outcome: Outcome::Held { .. }, .. } => {
                 match self.find_resolution(event)? {
                     None => Status::Held,
-                    Some(Resolution { is_refund: false, .. }) => Status::Settled,
-                    Some(Resolution { position, .. }) => {
-                        match self.read_block(position)?.get_event(position.index)? {
-                            Event::Refund { reason, .. } => Status::Refunded(reason),
-                            other => unreachable!("{other:?} is indexed as a refund"),
-                        }
-                    }
+                    Some((_, status)) => status,
                 }
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
@@ -239,7 +232,7 @@ impl<'a> HistoryReader<'a> {
         (position, event): &(Position, Event<'_>),
         height: u64,
     ) -> io::Result<Vec<EventProof>> {
-        let resolution = self.find_resolution(event)?.map(|resolution| resolution.position);
+        let resolution = self.find_resolution(event)?.map(|(position, _)| position);
         (std::iter::once(*position).chain(resolution))
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
@@ -261,8 +254,9 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Returns the release or refund of `event`, if that is a hold and is resolved.
-    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<Resolution>> {
+    /// Returns the position of the release or refund of `event`, and the resulting status, if that
+    /// is a hold and is resolved. The status comes from the verified event at that position.
+    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<(Position, Status)>> {
         let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
             (event, event.get_transfer())
         else {
@@ -270,10 +264,33 @@ impl<'a> HistoryReader<'a> {
         };
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
-        let is_resolved = sequence < self.view.peers[peer].resolved_count;
-        is_resolved
-            .then(|| resolutions.find(sequence, &mut self.resolution_hints[peer]))
-            .transpose()
+        if sequence >= self.view.peers[peer].resolved_count {
+            return Ok(None);
+        }
+        let position = resolutions.find(sequence, &mut self.resolution_hints[peer])?.position;
+        let report_mismatch = || {
+            let message =
+                format!("derived-resolutions-{peer} has a wrong position for hold {sequence}");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        };
+        if !(1..=self.history.get_height()).contains(&position.height) {
+            return Err(report_mismatch());
+        }
+        let status = match self.read_block(position)?.get_event(position.index)? {
+            Event::Release { destination, first_sequence: first, count }
+                if destination.index() == peer
+                    && (first..first + u64::from(count)).contains(&sequence) =>
+            {
+                Status::Settled
+            }
+            Event::Refund { transfer: refunded, reason, .. }
+                if refunded.get_key() == transfer.get_key() =>
+            {
+                Status::Refunded(reason)
+            }
+            _ => return Err(report_mismatch()),
+        };
+        Ok(Some((position, status)))
     }
 
     fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {

@@ -134,14 +134,18 @@ impl<P: Ports> Service<P> {
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
+                Some(format!("its id index, which lacks {count} stored blocks"))
+            }
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
             _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
-            _ if !self.context.is_execution_confirmed() => {
-                Some("a certified head that confirms its stored state".to_owned())
-            }
+            _ if !self.context.is_execution_confirmed() => Some(
+                "a certified head that confirms its stored state, and its peers' accounts"
+                    .to_owned(),
+            ),
             _ => (self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS).then(|| {
                 format!("a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms")
             }),
