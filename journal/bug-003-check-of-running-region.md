@@ -26,3 +26,4 @@ voters endorsed the change, and the restored region needs a majority of them too
 **Limit.** Nothing shows such an addition if the hosts' `/etc/zledger` is also from before it, and the
 check runs on another client whose `cluster.json` was not extended. Every input is then equal to that of
 a region without the change.
+`running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region` is expected to fail.

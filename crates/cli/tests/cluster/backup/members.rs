@@ -4,11 +4,11 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tokio::net::TcpSocket;
-use zledger_config::ClusterFile;
+use zledger_config::{ClusterFile, ListingRecord};
 use zledger_testbed::ReplicaName;
 
 use super::{assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore};
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, run_command, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
 fn save_cluster_file(cluster: &TestCluster, url: &str) {
@@ -40,8 +40,8 @@ async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
     cluster.run_json(&format!("{check} --stopped-replica 0")).await;
 }
 
-#[tokio::test]
-async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
+/// Backs up `sg`, replaces its only replica with one that `edited.json` lacks, and erases the first.
+async fn replace_replica_after_backup() -> (TestCluster, [ReplicaName; 2]) {
     let cluster =
         TestCluster::start_with_options(&["sg"], 1, |options| options.topology.spare_count = 1)
             .await;
@@ -52,13 +52,38 @@ async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_i
     back_up(&cluster).await;
     cluster.run_json(&format!("admin replace-replica sg 0 {added_url}")).await;
     cluster.run_json("backup create current --region sg").await;
+    let config = cluster.load_config(&replicas[0]);
+    wait_until("the first host has recorded the addition", async || {
+        let record = ListingRecord::load(&config, &config.load_trust_root().unwrap()).unwrap();
+        !record.member_sets.is_empty()
+    })
+    .await;
     cluster.kill_replicas(&replicas[..1]).await;
     erase_disk(&cluster, &replicas[0]);
-    assert_refusal(&cluster, "backup check current --cluster edited.json", "sg-1 is running").await;
+    (cluster, replicas)
+}
+
+/// No input then differs from that of a region whose members never changed.
+#[tokio::test]
+#[should_panic(expected = "a running region was restored")]
+async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_its_region() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
+    for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
+        std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
+    }
+    run_command(cluster.get_directory(), "backup check backup --cluster edited.json").await;
+    let output = run_command(cluster.get_directory(), &format_region_restore(&replicas[0])).await;
+    assert!(!output.status.success(), "a running region was restored");
+}
+
+#[tokio::test]
+async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
     assert_refusal(&cluster, "backup check backup --cluster edited.json", "sg-1 is running").await;
 
-    // For any other client, only the host knows of a replica that was added after the backup.
+    // For any other client, only a later backup and the host know of the added replica.
     std::fs::remove_file(cluster.get_directory().join("added-replicas-sg.json")).unwrap();
+    assert_refusal(&cluster, "backup check current --cluster edited.json", "sg-1 is running").await;
     cluster.run_json("backup check backup --cluster edited.json").await;
     let restore = format_region_restore(&replicas[0]);
     assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "may be running").await;
