@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use zledger_client::api::{
-    AccountId, AdminAction, AdminRequest, Bank, Currency, DirectoryChange, OutcomeStatus,
+    Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DirectoryChange,
+    OutcomeStatus, ProblemCode,
 };
 
 use super::administrator::{Administrator, RegionResult, require_answers};
@@ -81,7 +82,14 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
             (identifiers.chain(accounts).collect(), entries)
         }
     };
+    let settlement_accounts = entries.settlement_accounts.clone();
     changes.extend(entries.list_changes()?);
+    // A new bank has no account yet.
+    if !matches!(changes.first(), Some(DirectoryChange::AddBank { .. })) {
+        for (currency, id) in &settlement_accounts {
+            check_settlement_account(&administrator, currency, id).await?;
+        }
+    }
     ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
     let action = AdminAction::ChangeDirectory { changes };
     if is_new_bank {
@@ -122,6 +130,31 @@ impl Entries {
         }
         Ok(changes)
     }
+}
+
+/// Fails for an account that can never be paid in `currency`. A missing one can still be opened, and
+/// the directory must stay changeable while the account's region is cut off.
+async fn check_settlement_account(
+    administrator: &Administrator,
+    currency: &Currency,
+    id: &AccountId,
+) -> Result<()> {
+    match administrator.session.client.get_account(id).await {
+        Ok(Account { currency: actual, status, .. }) => {
+            ensure!(
+                actual == *currency,
+                "{id} is in {actual}, not {currency}; nothing was changed"
+            );
+            ensure!(status != AccountStatus::Closed, "{id} is closed; nothing was changed");
+        }
+        Err(error) if error.has_code(ProblemCode::NotFound) => {
+            eprintln!(
+                "warning: {id} does not exist yet; payments that use it are rejected until then"
+            );
+        }
+        Err(error) => eprintln!("warning: cannot check that {id} is open in {currency}: {error}"),
+    }
+    Ok(())
 }
 
 fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'static str> {

@@ -135,3 +135,21 @@ async fn concurrent_commands_give_a_bank_one_home_region() {
         assert_ne!(is_first_applied, is_second_applied);
     }
 }
+
+#[tokio::test]
+async fn unusable_default_account_is_refused_and_a_missing_one_is_reported() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.open_account("sg:2:2", 0).await;
+    cluster.run_text("account close sg:2:2").await;
+    let get_directory = async || cluster.get_client("auditor").get_directory("sg").await.unwrap();
+    let (directory, command) = (get_directory().await, "admin bank set 2 --settlement-account");
+    for (entry, expected) in [("EUR=sg:2:1", "is in JPY, not EUR"), ("JPY=sg:2:2", "is closed")] {
+        let output = cluster.run_failing(&format!("{command} {entry}")).await;
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(get_directory().await, directory);
+    let output = run_command(cluster.get_directory(), &format!("{command} JPY=sg:2:404")).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("sg:2:404 does not exist yet"));
+    assert!(output.status.success() && get_directory().await != directory);
+}
