@@ -5,10 +5,16 @@
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
 
+mod holds;
+
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
+use zledger_types::{
+    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request,
+};
 
+use self::holds::{Holds, group_holds};
 use super::admission::RecentKeys;
 use super::intake::{Intake, MAX_SMALL_WEIGHT};
 use super::pacer::Pacer;
@@ -76,6 +82,7 @@ pub(super) struct Batcher {
     member_command_height: u64,
     repeats: RepeatFilter,
     intake: Intake,
+    holds: Holds,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
     time_ms: Option<u64>,
@@ -95,6 +102,7 @@ impl Batcher {
             member_command_height: 0,
             repeats: RepeatFilter::default(),
             intake,
+            holds: Holds::default(),
             are_submissions_paused: false,
             time_ms: Some(0),
             controls: Queue::new(),
@@ -115,7 +123,24 @@ impl Batcher {
         if !self.repeats.record_origin(origin) {
             return Ok(());
         }
-        self.intake.push_submission(origin, submission, now)
+        let (covered_height, floor_height) = (submission.covered_height, self.keys.floor_height());
+        let groups = group_holds(&submission.requests, self.region);
+        if !groups.iter().all(|group| self.holds.is_covered(group, covered_height, floor_height)) {
+            return Err(SubmitError::StaleLookup);
+        }
+        self.intake.raise_floor(floor_height);
+        self.intake.push_submission(origin, submission, now)?;
+        self.holds.record_arrival(origin, groups);
+        Ok(())
+    }
+
+    /// `read_outboxes` returns a view that includes `executed_height`, and its `max_buffered_count`.
+    pub fn record_outboxes(
+        &mut self,
+        executed_height: u64,
+        read_outboxes: impl FnOnce() -> (Arc<RegionView>, u64),
+    ) {
+        self.holds.record_execution(executed_height, read_outboxes);
     }
 
     /// While set, submissions stay queued and rounds have only commands.
@@ -228,6 +253,7 @@ impl Batcher {
                 answers.extend(self.intake.record_result(header, height, result));
             }
         }
+        answers.iter().for_each(|&(origin, _)| self.holds.record_answer(origin, last_height));
         self.keys.evict();
         blocks[last].commands = commands;
         blocks[last].is_sealed = self.record_round(&blocks, delivery_weight, now);
@@ -266,8 +292,7 @@ impl Batcher {
             let key = request.get_key();
             let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
             if position == next {
-                // A replica that has not executed a revocation may still accept the credential.
-                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
+                if matches!(&request, Request::Administer(it) if outdates_checks(&it.action)) {
                     self.keys.raise_floor(height);
                 }
                 if let Request::Transfer(transfer) = &request {
@@ -319,6 +344,12 @@ impl Batcher {
         });
         requests.chain(commands).max().unwrap_or(Unsealed::Nothing)
     }
+}
+
+/// Returns whether a replica that has not executed `action` may accept a write that it forbids.
+fn outdates_checks(action: &AdminAction) -> bool {
+    action.is_revocation()
+        || matches!(action, AdminAction::SetLimits(_) | AdminAction::SetLinkSettings(_))
 }
 
 #[cfg(test)]

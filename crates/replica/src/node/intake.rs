@@ -67,6 +67,11 @@ impl Intake {
         self.openings.advance(executed_height);
     }
 
+    /// Records that the limiter is outdated until `height` is executed.
+    pub fn raise_floor(&mut self, height: u64) {
+        self.openings.raise_floor(height);
+    }
+
     pub fn push_submission(
         &mut self,
         origin: Origin,

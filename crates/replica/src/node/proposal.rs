@@ -43,7 +43,13 @@ impl Node {
         {
             batcher.record_arrivals(arrival_count);
         }
-        batcher.advance(now, self.context.history.get_height());
+        let executed_height = self.context.history.get_height();
+        batcher.advance(now, executed_height);
+        batcher.record_outboxes(executed_height, || {
+            let view = self.context.history.get_view();
+            let capacity = self.context.get_link_settings(&view).max_buffered_count;
+            (view, capacity)
+        });
         self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
         if !can_start_round {
             return None;

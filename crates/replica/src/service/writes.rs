@@ -92,7 +92,7 @@ impl<P: Ports> Service<P> {
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
             matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
-        let mut limit_refusal = None;
+        let (mut limit_refusal, mut is_lookup_current) = (None, false);
         loop {
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
@@ -105,9 +105,15 @@ impl<P: Ports> Service<P> {
             self.apply_precondition(bank, precondition, &mut submission)?;
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
-            self.check_own_history(&submission.requests)?;
-            self.check_disk_limit(&submission.requests)?;
-            self.check_channels(bank, &submission.requests)?;
+            let admission = (self.check_own_history(&submission.requests))
+                .and_then(|()| self.check_disk_limit(&submission.requests))
+                .and_then(|()| self.check_channels(bank, &submission.requests));
+            // An older lookup can have missed a resend, or the end of the refusal's cause.
+            if admission.is_err() && !std::mem::replace(&mut is_lookup_current, true) {
+                self.read_state(deadline_us, |_| ()).await?;
+                continue;
+            }
+            admission?;
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
             {
