@@ -66,6 +66,11 @@ trait Item: Serialize + Sized {
     /// Returns the account whose region and bank the request belongs to.
     fn get_account(&self) -> &api::AccountId;
 
+    /// Returns whether the request can add a transfer to an outbox.
+    fn is_cross_region(&self) -> bool {
+        false
+    }
+
     fn list_cells(&self) -> Vec<String>;
 
     async fn send_batch(client: &Client, items: &[Self]) -> Result<BatchReply<Self::Id>, Error>;

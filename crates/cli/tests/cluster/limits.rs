@@ -297,3 +297,20 @@ async fn lagging_follower_with_a_low_disk_answers_a_resend() {
     }
     cluster.check_invariants().await;
 }
+
+#[tokio::test]
+async fn import_larger_than_the_outbox_completes() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 1, |options| {
+        options.link_settings.max_buffered_count = 40;
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    let rows: String =
+        (0..45).map(|number| format!("sg:1:1,fra:1:1,1,{CURRENCY},Invoice {number}\n")).collect();
+    let table = format!("debit_account,credit_account,amount,currency,reference\n{rows}");
+    std::fs::write(cluster.get_directory().join("payments.csv"), table).unwrap();
+    cluster.run_text("transfer import payments.csv --timeout 60").await;
+    assert_eq!(cluster.get_balances("sg:1:1").await.0, 55);
+    cluster.check_invariants().await;
+}

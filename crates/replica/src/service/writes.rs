@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
-    Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+    Acknowledgement, AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, LimitRefusal,
+    Position, Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
@@ -235,9 +235,13 @@ impl<P: Ports> Service<P> {
             }
             let limit = context.get_link_settings(&view).max_buffered_count;
             if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
+                let cause = match ChannelView::default().can_buffer(bank, new_count, limit) {
+                    true => "has used".to_owned(),
+                    false => format!("must split this batch: its {new_count} new transfers exceed"),
+                };
                 return Err(ServiceError::Overloaded(format!(
-                    "bank {} has used its share of the outbox for {}, whose max_buffered_count \
-                     is {limit} transfers",
+                    "bank {} {cause} its share of the outbox for {}, whose max_buffered_count is \
+                     {limit} transfers",
                     bank.0,
                     get_name(region)
                 )));

@@ -124,7 +124,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         let rows = lane.row_indexes.iter().map(|&index| &self.items[index]);
         let lane_items: Vec<_> = rows.chain(trailer).collect();
         let mut results = Vec::with_capacity(lane_items.len());
-        for items in lane_items.chunks(MAX_BATCH_ITEMS) {
+        for items in split_into_batches(lane, &lane_items).await {
             let items: Vec<_> = items.iter().copied().cloned().collect();
             let mut reply = match T::send_batch(&lane.client, &items).await {
                 Ok(reply) => reply,
@@ -204,6 +204,27 @@ impl Sender<'_, TransferRequest> {
         });
         Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }
+}
+
+/// Keeps each batch within half of the bank's share of an empty outbox. The replica refuses a batch
+/// beyond that share however long its sender waits.
+async fn split_into_batches<'a, 'b, T: Item>(lane: &Lane, items: &'a [&'b T]) -> Vec<&'a [&'b T]> {
+    let mut max_hold_count = MAX_BATCH_ITEMS;
+    // A region that does not answer also fails the first batch, which reports the cause.
+    if items.iter().filter(|item| item.is_cross_region()).nth(1).is_some()
+        && let Ok(status) = lane.client.get_status(&lane.region).await
+        && let Some(capacity) = status.links.values().map(|link| link.max_buffered_count).min()
+    {
+        max_hold_count = (capacity / 4).clamp(1, MAX_BATCH_ITEMS as u64) as usize;
+    }
+    let (mut batches, mut remaining) = (Vec::new(), items);
+    while !remaining.is_empty() {
+        let max_length = remaining.len().min(MAX_BATCH_ITEMS);
+        let mut hold_indexes = (0..max_length).filter(|&index| remaining[index].is_cross_region());
+        batches
+            .extend(remaining.split_off(..hold_indexes.nth(max_hold_count).unwrap_or(max_length)));
+    }
+    batches
 }
 
 /// Looks up transfers that the client's bank sent from `region`. It names the source region only if

@@ -243,6 +243,10 @@ impl Item for TransferRequest {
         &self.debit_account
     }
 
+    fn is_cross_region(&self) -> bool {
+        self.debit_account.get_region() != self.credit_account.get_region()
+    }
+
     fn list_cells(&self) -> Vec<String> {
         vec![
             self.id.to_string(),
