@@ -41,8 +41,10 @@ impl RegionNames<'_> {
 
 /// Saturates at the last time that RFC 3339 can express, as the API does.
 pub fn convert_time(unix_ms: u64) -> Timestamp {
-    let time = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.unwrap_or(Timestamp::MAX)
+    // `Timestamp::from_millisecond` refuses the fraction of the last second.
+    Timestamp::UNIX_EPOCH
+        .checked_add(std::time::Duration::from_millis(unix_ms))
+        .unwrap_or(Timestamp::MAX)
 }
 
 pub fn convert_reason(reason: Reason) -> api::Reason {

@@ -27,8 +27,8 @@ const MAX_FRAME_BYTES: u32 = 256 << 10;
 const SLOW_STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lowest rate at which a slow link must carry a request: 256 kbit/s.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32_000.0;
-/// A handshake on a slow link waits behind the data of other connections.
-const SLOW_CONNECT_FACTOR: u32 = 4;
+/// The limit of a handshake, in liveness timeouts. On a slow link it waits behind other data.
+const CONNECT_TIMEOUT_FACTOR: u32 = 16;
 
 type Sender = SendRequest<Full<Bytes>>;
 type ConnectResult = Result<Sender, Arc<io::Error>>;
@@ -70,18 +70,18 @@ impl Dialer {
 
     /// Returns a dialer whose connections tolerate a link that is slow.
     pub fn adapt_to_slow_link(&self) -> Self {
-        let liveness_timeout =
-            self.liveness_timeout.map(|it| it.saturating_mul(SLOW_CONNECT_FACTOR));
-        Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
+        Self { is_for_slow_link: true, ..self.clone() }
     }
 
     async fn connect_with_timeout(&self) -> io::Result<Sender> {
-        // TCP and TLS 1.3 take one round trip each.
-        let timeout = self.liveness_timeout.map_or(Duration::MAX, |timeout| 2 * timeout);
+        let timeout = self
+            .liveness_timeout
+            .map_or(Duration::MAX, |it| it.saturating_mul(CONNECT_TIMEOUT_FACTOR));
         tokio::time::timeout(timeout, self.connect()).await?
     }
 
     async fn connect(&self) -> io::Result<Sender> {
+        let start_time = tokio::time::Instant::now();
         let port = self.authority.port_u16().unwrap_or(443);
         let stream = TcpStream::connect((&*self.server_name.to_str(), port)).await?;
         stream.set_nodelay(true)?;
@@ -93,7 +93,10 @@ impl Dialer {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
         if let Some(timeout) = self.liveness_timeout.filter(|_| !self.is_for_slow_link) {
-            builder.keep_alive_interval(timeout / 4).keep_alive_timeout(timeout);
+            // The handshakes took at least one round trip, which a ping needs too.
+            builder
+                .keep_alive_interval(timeout / 4)
+                .keep_alive_timeout(timeout + 2 * start_time.elapsed());
         }
         let (sender, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;

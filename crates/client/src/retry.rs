@@ -257,7 +257,7 @@ impl<'a> Progress<'a> {
         let mut indexes = (preferred_index..self.states.len()).chain(0..preferred_index);
         let index = indexes.find(|&index| self.states[index] == ReplicaState::Untried)?;
         (self.states[index], self.latest_index) = (ReplicaState::Connecting, index);
-        self.next_attempt_time = now + self.get_hedge_delay();
+        self.next_attempt_time = now + self.get_hedge_delay().min(self.region.get_connect_delay());
         Some(Attempt { index, preferred_index, lane: self.lane, start_time: now })
     }
 

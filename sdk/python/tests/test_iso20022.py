@@ -84,3 +84,37 @@ def test_rejected_payment_has_accounts_that_openapi_allows(cluster: LocalCluster
     with urlopen(f"https://{address}/openapi.json", context=context) as reply:
         pattern = json.load(reply)["components"]["schemas"]["AccountId"]["pattern"]
     assert re.search(pattern, bank.get_transfer("sg", payment.transfer_id).credit_account)
+
+
+@pytest.mark.parametrize(
+    ("label", "codec", "character"),
+    [
+        ("Shift_JIS", "cp932", "\u3231"),
+        ("GB2312", "gbk", "\u9555"),
+        ("ISO-8859-1", "cp1252", "\u2013"),
+        ("UTF-16", "utf-16-be", "\u2013"),
+        ("UTF-16", "utf-8", "\u2013"),
+    ],
+)
+def test_message_is_decoded_as_the_ledger_decodes_it(
+    cluster: LocalCluster, label: str, codec: str, character: str
+) -> None:
+    text = build_message(cluster).decode().replace("UTF-8", label).replace("INVOICE-", character)
+    report = cluster.create_client("bank-1").submit_iso20022("sg", text.encode(codec))
+    [payment] = report.transactions
+    assert (payment.status, payment.end_to_end_id) == ("ACSC", f"{character}4711")
+
+
+def test_message_that_only_the_ledger_can_decode_is_not_sent(cluster: LocalCluster) -> None:
+    message = build_message(cluster).replace(b"UTF-8", b"x-mac-roman")
+    with pytest.raises(ValueError, match="nothing was sent"):
+        cluster.create_client("bank-1").submit_iso20022("sg", message)
+
+
+def test_payment_with_the_last_expiry_time_matches_its_receipt(cluster: LocalCluster) -> None:
+    expiry = b"<XpryDtTm>9999-12-31T23:59:59Z</XpryDtTm><NbOfTxs>"
+    message = build_message(cluster).replace(b".001.08", b".001.13").replace(b"<NbOfTxs>", expiry)
+    bank = cluster.create_client("bank-1")
+    [payment] = bank.submit_iso20022("sg", message).transactions
+    assert payment.transfer_id is not None
+    assert bank.get_transfer("sg", payment.transfer_id).deadline is not None

@@ -247,6 +247,8 @@ async fn respelled_row_without_a_label_is_paid_only_on_request() {
         for options in [&[][..], &["--resume"]] {
             assert_failure(&import(cells, options), "line 2 equals transfer");
         }
+        let appended = format!("007 Zo\u{eb},\nsg:1:1,sg:2:1,10,JPY,{cells}");
+        assert_failure(&import(&appended, &["--resume"]), "line 3 equals transfer");
     }
     assert_eq!(cluster.get_balances("sg:2:1").await, (10, 0));
     assert!(import("008 Zo\u{eb},", &[]).status.success());

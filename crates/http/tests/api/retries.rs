@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use zledger_client::{Error, api::ProblemCode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
 use zledger_types::{BankId, ServiceError};
 
 use crate::support::{Cluster, build_transfer};
@@ -124,4 +126,36 @@ async fn invalid_request_does_not_resolve_an_unknown_outcome() {
     let client = cluster.create_client("bank-1");
     let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
     assert!(error.is_outcome_unknown(), "{error}");
+}
+
+/// Relays each connection to `address`, and delays every read from there.
+async fn run_delaying_proxy(listener: TcpListener, address: String, delay: Duration) {
+    while let Ok((client, _)) = listener.accept().await {
+        let (mut client_reader, mut client_writer) = client.into_split();
+        let (mut reader, mut writer) = TcpStream::connect(&address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut writer).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+                tokio::time::sleep(delay).await;
+                _ = client_writer.write_all(&buffer[..length]).await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn write_succeeds_although_the_round_trip_exceeds_the_liveness_timeout() {
+    let cluster = Cluster::start();
+    let (mut file, liveness_timeout) = (cluster.file.clone(), Duration::from_millis(100));
+    for replica in &mut file.regions.get_mut("sg").unwrap().replicas {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = replica.url.replace("https://", "");
+        replica.url = format!("https://{}", listener.local_addr().unwrap());
+        tokio::spawn(run_delaying_proxy(listener, address, 3 * liveness_timeout));
+    }
+    let config = ClientConfig::from_cluster_file(&file, "bank-1").unwrap();
+    let timeout = Duration::from_secs(30);
+    let client = Client::new(&ClientConfig { timeout, liveness_timeout, ..config }).unwrap();
+    client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
 }

@@ -7,6 +7,7 @@ from xml.etree.ElementTree import ParseError
 
 from defusedxml import ElementTree
 
+from ._xml_encoding import decode_document
 from .errors import InvalidReplyError
 from .events import EPOCH
 from .models import Account, Problem, Reply, Transfer
@@ -113,10 +114,11 @@ def check_reconciliation(report: Reconciliation, region: str, bank: int | None) 
 
 
 def check_status_report(report: bytes, message: bytes) -> None:
-    """Compare the `MsgId`, unless `message` is in an encoding that only the server reads."""
+    """Compare the `MsgId`, unless `message` is malformed."""
     try:
-        message_id = ElementTree.fromstring(message).findtext(".//{*}GrpHdr/{*}MsgId")
-    except (ParseError, ValueError, LookupError):
+        document = ElementTree.fromstring(decode_document(message))
+    except (ParseError, ValueError):
         return
+    message_id = document.findtext(".//{*}GrpHdr/{*}MsgId")
     original_id = ElementTree.fromstring(report).findtext(".//{*}OrgnlGrpInfAndSts/{*}OrgnlMsgId")
     check_field("MsgId", (original_id or "").strip(), message_id and message_id.strip())

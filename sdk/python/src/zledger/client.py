@@ -26,6 +26,7 @@ from ._replies import (
     get_region,
 )
 from ._transport import Call, Transport
+from ._xml_encoding import decode_document
 from .config import Config
 from .errors import (
     InvalidReplyError,
@@ -155,8 +156,10 @@ class Client:
         """Send a pacs.008, pacs.009 or pacs.028 to the payer's `region`, and return its pacs.002.
 
         The ledger derives the ids from the message, so resending the same message is safe. Each
-        status is verified against its receipt.
+        status is verified against its receipt. A message that Python cannot decode is not sent,
+        and raises `ValueError`.
         """
+        decode_document(message)
         call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)

@@ -1,8 +1,6 @@
 """The pacs.002 status report that answers an ISO 20022 message, and its verification."""
 
-import re
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from decimal import Decimal, InvalidOperation
 from uuid import UUID
@@ -11,6 +9,7 @@ from xml.etree.ElementTree import Element, ParseError
 from defusedxml import DefusedXmlException, ElementTree
 from pydantic import ValidationError
 
+from ._xml_encoding import decode_document
 from .errors import InvalidReceiptError, InvalidReplyError
 from .events import Event
 from .models import BatchReply, Outcome, Status, Transfer
@@ -131,15 +130,10 @@ def _describe_ids(event: Event) -> str:
 
 def _list_payments(message: bytes) -> list[Element]:
     """Return each `CdtTrfTxInf` of a document in any form that the ledger accepts."""
-    with suppress(ParseError, ValueError, LookupError):
-        return _find_payments(ElementTree.fromstring(message))
-    # Expat refuses white space before the declaration, and encodings with several bytes.
-    declared = re.match(rb"\s*<\?xml[^>]*encoding=.([\w.:-]+)", message)
-    for encoding in (declared[1].decode() if declared else "utf-8", "utf-8-sig", "utf-16"):
-        with suppress(ParseError, ValueError, LookupError):
-            text = re.sub(r"^\s*<\?xml[^>]*>", "", message.decode(encoding))
-            return _find_payments(ElementTree.fromstring(text))
-    raise InvalidReplyError("the message cannot be parsed, so the report cannot be compared")
+    try:
+        return _find_payments(ElementTree.fromstring(decode_document(message)))
+    except (ParseError, DefusedXmlException) as error:
+        raise InvalidReplyError(f"cannot parse the message of the report: {error}") from error
 
 
 def _find_payments(root: Element) -> list[Element]:

@@ -106,16 +106,21 @@ pub async fn check_rows_are_unchanged(
         return Ok(());
     }
     let recorded_ids: HashSet<_> = recorded_indexes.iter().map(|&it| rows.items[it].id).collect();
-    let new_rows = LazyCell::new(|| {
-        let indexes =
-            (0..rows.items.len()).filter(|&it| !recorded_ids.contains(&rows.items[it].id));
-        SimilarRows::new(&rows.items, indexes, is_resumed)
+    let is_recorded = |id| recorded_ids.contains(&id);
+    let new_indexes = (0..rows.items.len()).filter(|&it| !is_recorded(rows.items[it].id));
+    let new_rows = LazyCell::new(|| SimilarRows::new(&rows.items, new_indexes.clone(), is_resumed));
+    // `--allow-identical-rows` has permitted a further copy of one of the file's recorded rows.
+    let distinct_rows = LazyCell::new(|| {
+        let is_distinct = |&index: &usize| !is_recorded(compute_id("", &rows.items[index], 0));
+        SimilarRows::new(&rows.items, new_indexes.clone().filter(is_distinct), is_resumed)
     });
     // A batch of an earlier run can arrive during the search.
-    let file_ids: HashSet<_> = rows.items.iter().map(|row| row.id).collect();
+    let new_ids: HashSet<_> = new_indexes.clone().map(|it| rows.items[it].id).collect();
     let find_changed = async |_: &Lane, debits: &[Debit]| {
-        let mut debits = debits.iter().filter(|it| !file_ids.contains(&it.id));
-        Ok(debits.find_map(|it| Some((rows.lines[new_rows.find_row(it)?], it.id, it.time))))
+        Ok(debits.iter().filter(|it| !new_ids.contains(&it.id)).find_map(|debit| {
+            let candidates = if is_recorded(debit.id) { &*distinct_rows } else { &*new_rows };
+            Some((rows.lines[candidates.find_row(debit)?], debit.id, debit.time))
+        }))
     };
     let lanes = sender.list_lanes().iter();
     let found = search_debits(lanes, &rows.items, search, SearchScope::Payers, find_changed).await;

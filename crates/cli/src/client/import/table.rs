@@ -184,7 +184,11 @@ impl<'a, const N: usize> Table<'a, N> {
         };
         let records = open_reader(self.text, self.delimiter).into_records();
         for record in records.take(self.leading_count - 1) {
-            if let Some(cell) = record?.iter().find(is_account_id) {
+            // The rows may be of another export, with another delimiter.
+            let is_separator = |it: char| it == '"' || DELIMITERS.map(char::from).contains(&it);
+            if let Some(cell) =
+                record?.iter().flat_map(|it| it.split(is_separator)).find(is_account_id)
+            {
                 bail!("a row above the header has the account {cell:?}; is it a title or data?");
             }
         }
@@ -345,6 +349,8 @@ mod tests {
             ("debit_account,amount,Amount\n", "two columns for amount"),
             ("debit_account,amount,refrence\n", "--ignore-column \"refrence\""),
             ("sg:1:1,5\ndebit_account,amount\n", "above the header"),
+            ("debit_account;amount\nsg:1:1;5\ndebit_account,amount\n", "above the header"),
+            ("5\t\"sg:1:1\"\ndebit_account;amount\n", "above the header"),
             ("debit_account,amount,reference\nsg:1:1,1,50,\n", "line 2: the row has 4 cells"),
             ("debit_account,amount,\nsg:1:1,1,50\n", "\"50\" is in a column without a name"),
             ("debit_account,amount,note\nsg:1:1,1,\"a\nsg:1:1,2,b\n", "quotation mark unclosed"),
