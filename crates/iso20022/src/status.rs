@@ -83,7 +83,7 @@ impl ReasonCode {
             Self::FutureDateNotSupported => "the payment was not yet due when it first arrived",
             Self::InvalidCutOffTime => "the payment arrived after its time limit",
             Self::Duplication => {
-                "it may duplicate a payment with other ids, whose status is unchanged"
+                "this copy is not paid, but its original may be paid under other ids"
             }
             _ => "the message that first had this id could not be settled as it instructed",
         }

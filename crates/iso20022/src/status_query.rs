@@ -94,11 +94,6 @@ impl StatusQuery {
                 (false, Some(_)) => {}
             }
         }
-        // The status of a rejected duplicate says nothing about its original.
-        matches.retain(|record| {
-            similar_id.is_none()
-                || record.transfer.get_payment().is_none_or(|it| !it.is_duplicate())
-        });
         let detail = match (&matches[..], mismatch, similar_id) {
             _ if has_repeat || matches.len() > 1 => {
                 "several payments match; give ClrSysRef, OrgnlMsgNmId or OrgnlTxRef, or resend the \

@@ -45,8 +45,6 @@ async fn query_must_agree_with_the_payment() {
     ] {
         assert_eq!(submit_text(&cluster, &message).await, "ACSC");
     }
-    let duplicate = add_flag(&format_payment("M-3", "EndToEndId=E TxId=T-3"));
-    assert_eq!(submit_text(&cluster, &duplicate).await, "RJCT AM05");
     let invalid_amount = format!("<IntrBkSttlmAmt Ccy='{CURRENCY}'>0.5</IntrBkSttlmAmt>");
     let mut mismatches = Vec::new();
     for (ids, reference, expected) in [
@@ -70,6 +68,11 @@ async fn query_must_agree_with_the_payment() {
         mismatches.extend((status != expected).then(|| format!("{ids} {reference}: {status}")));
     }
     assert!(mismatches.is_empty(), "{mismatches:#?}");
+
+    // A recorded copy keeps the status of its own report.
+    let duplicate = add_flag(&format_payment("M-3", "EndToEndId=E TxId=T-3"));
+    assert_eq!(submit_text(&cluster, &duplicate).await, "RJCT AM05");
+    assert_eq!(send_query(&cluster, "bank-1", "OrgnlTxId=T-3", "").await, "RJCT AM05");
 }
 
 #[tokio::test]
