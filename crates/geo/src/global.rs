@@ -42,6 +42,8 @@ const HEARTBEAT_TICKS: u32 = 5;
 /// Exceeds the round trip over two links of 700 ms each.
 const ELECTION_TICKS: u32 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
+/// A leader hands over if its own head stays the same for this long. A region seals every second.
+const MAX_HEAD_AGE_MS: u64 = 5000;
 /// A leader that cannot commit stops proposing at this many entries.
 const MAX_UNCOMMITTED_COUNT: u64 = 4;
 /// About 25 entries of three regions, whose certificates take about 15 ms to verify.
@@ -89,6 +91,8 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     reachability: Vec<bool>,
     next_tick_ms: u64,
     next_proposal_ms: u64,
+    /// The height of this region's head, and the time since which the region has led with it.
+    leader_head: (u64, u64),
 }
 
 impl<S: GatewayStore> GlobalMember<S> {
@@ -139,6 +143,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             reachability,
             next_tick_ms: 0,
             next_proposal_ms: 0,
+            leader_head: (u64::MAX, 0),
         })
     }
 
@@ -186,6 +191,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         if let Some(base) = self.pending_base {
             return self.fill_log(base, outputs);
         }
+        self.hand_over_if_stale(now, cut);
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -335,6 +341,22 @@ impl<S: GatewayStore> GlobalMember<S> {
                 Err(Refusal::UnverifiableFork)
             }
             Some(_) => Err(Refusal::Invalid),
+        }
+    }
+
+    /// The leader's cut advances only with its own head. A region that certifies none, as during a
+    /// change of its members, would therefore repeat the old heads of all regions. Successors are
+    /// tried in cyclic order, because several regions may be in that position.
+    fn hand_over_if_stale(&mut self, now: Now, cut: &Cut) {
+        let (height, now_ms) = (cut.get_height(self.region), now.monotonic_ms());
+        if !self.consensus.get_status().is_leader || height != self.leader_head.0 {
+            self.leader_head = (height, now_ms);
+        } else if now_ms - self.leader_head.1 >= MAX_HEAD_AGE_MS {
+            let region_count = self.reachability.len() as u8;
+            for successor in (1..region_count).map(|offset| (self.region.0 + offset) % region_count)
+            {
+                self.consensus.transfer_leadership_to([successor].into_iter().collect());
+            }
         }
     }
 

@@ -156,7 +156,9 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
-        if certified.head.region != from {
+        // Removed hosts that start from old disks sign a chain of their own, although their region
+        // has lost nothing. Only the signature of a remaining member implicates the region.
+        if certified.head.region != from || self.certificates.has_only_removed_signers(&certified) {
             return None;
         }
         if !self.admit_head(&certified) {
