@@ -24,6 +24,12 @@ pub(super) struct Leadership {
     members: Box<[MemberState; 256]>,
 }
 
+impl Leadership {
+    pub fn get_confirmed_round(&self, peer: u8) -> u64 {
+        self.members[usize::from(peer)].confirmed_round
+    }
+}
+
 /// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemberState {

@@ -8,7 +8,7 @@ use futures_channel::oneshot;
 use zledger_consensus::MemberMask;
 use zledger_types::{
     AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
-    Request, ServiceError, Signer,
+    Request, RequestResult, ServiceError, Signer, Status,
 };
 
 use super::Service;
@@ -66,12 +66,18 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    /// Acts on `requests` if they are a recorded command to transfer the leadership.
-    pub(super) fn start_leadership_transfer(&self, requests: &[Request]) {
-        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests) {
+    /// Acts on `requests` if they are a settled command to transfer the leadership.
+    pub(super) fn start_leadership_transfer(
+        &self,
+        requests: &[Request],
+        results: &[RequestResult],
+    ) {
+        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests)
+            && let [RequestResult::Recorded { status: Status::Settled, position, .. }] = *results
+        {
             let candidates =
                 (0..=u8::MAX).filter(|&it| successor.is_none_or(|chosen| chosen == it));
-            let input = MembershipInput::TransferLeadership(candidates.collect());
+            let input = MembershipInput::TransferLeadership(candidates.collect(), position);
             self.ports.send(NodeInput::Membership(input));
         }
     }

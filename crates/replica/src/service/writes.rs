@@ -54,11 +54,19 @@ impl<P: Ports> Service<P> {
                 .await?;
             let signer =
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
-            self.start_leadership_transfer(&requests);
-            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
-            })
-            .await
+            let acknowledgement =
+                self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
+                    acknowledge_requests(
+                        &requests,
+                        (&positions, has_resends),
+                        mode,
+                        &signer,
+                        reader,
+                    )
+                });
+            acknowledgement
+                .await
+                .inspect(|it| self.start_leadership_transfer(&requests, &it.results))
         }
         .await;
         result.map_err(|error| match error {

@@ -1,21 +1,22 @@
-//! Commands about members whose check becomes outdated while they wait.
+//! Commands about members that are resent, or whose check becomes outdated while they wait.
 
 use std::pin::pin;
 use std::task::{Context, Waker};
 
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
-    Status, TransferId,
+    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, RequestResult,
+    ServiceError, Status, TransferId,
 };
 
 use crate::region::Region;
 
+pub fn build_command(id_byte: u8, action: AdminAction) -> Vec<Request> {
+    let (id, operator) = (TransferId([id_byte; 16]), CredentialId::default());
+    vec![Request::Administer(Box::new(AdminRequest { id, operator, action }))]
+}
+
 fn build_removal(replica: usize) -> Vec<Request> {
-    vec![Request::Administer(Box::new(AdminRequest {
-        id: TransferId([2; 16]),
-        operator: CredentialId::default(),
-        action: AdminAction::ChangeMembers(MemberChange::Remove(replica as u8)),
-    }))]
+    build_command(2, AdminAction::ChangeMembers(MemberChange::Remove(replica as u8)))
 }
 
 fn count_voters(region: &Region, index: usize) -> usize {
@@ -97,4 +98,55 @@ fn resend_of_a_recorded_removal_gets_its_outcome_from_a_follower() {
     let expected = region.submit(leader, build_removal(removed)).unwrap();
     region.run_for(200);
     assert_eq!(region.submit(follower, build_removal(removed)).unwrap(), expected);
+}
+
+/// One follower is isolated `delay_ms` after the leader got the removal of the other.
+#[test]
+fn removal_counts_no_follower_that_has_just_become_silent() {
+    for delay_ms in (0..).step_by(5) {
+        let mut region = Region::create(3, 4);
+        region.run_for(200);
+        let leader = region.wait_for_leader();
+        let (silent, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+        let (service, requests) = (region.get_service(leader), build_removal(removed));
+        let mut command = pin!(service.submit(Default::default(), requests, ReceiptMode::Shared));
+        for _ in 0..delay_ms / 5 {
+            assert!(command.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            region.run_for(5);
+        }
+        let is_recorded = service.get_membership().pending.is_some();
+        region.machines[silent].is_isolated = true;
+        let result = region.run_to_completion(command);
+        assert!(delay_ms > 0 || matches!(result, Err(ServiceError::Unavailable(_))), "{result:?}");
+        region.run_for(2000);
+        region.send_transfers(4);
+        assert_eq!(count_voters(&region, leader), 3, "after {delay_ms} ms");
+        if is_recorded {
+            break;
+        }
+    }
+}
+
+#[test]
+fn resent_or_conflicting_command_does_not_move_the_leadership() {
+    let mut region = Region::create(3, 0);
+    region.run_for(200);
+    let initial = region.wait_for_leader();
+    let (first, second) = ((initial + 1) % 3, (initial + 2) % 3);
+    for (id_byte, successor, is_conflict, expected_leader) in [
+        (2, first, false, first),
+        (3, second, false, second),
+        (2, first, false, second),
+        (2, initial, true, second),
+    ] {
+        let leader = region.wait_for_leader();
+        let service = region.get_service(leader);
+        let requests =
+            build_command(id_byte, AdminAction::TransferLeadership(Some(successor as u8)));
+        let command = service.submit(Default::default(), requests, ReceiptMode::Shared);
+        let results = region.run_to_completion(command).unwrap().results;
+        assert_eq!(results == [RequestResult::Conflict], is_conflict);
+        region.run_for(2000);
+        assert_eq!(region.wait_for_leader(), expected_leader);
+    }
 }
