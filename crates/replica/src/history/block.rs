@@ -1,5 +1,6 @@
 //! An executed block, and the evidence that can be made from it.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
@@ -89,12 +90,24 @@ impl ExecutedBlock {
         self.record.header.height
     }
 
-    /// Returns the cost of executing or caching the block, in units of one transfer.
+    /// Returns the cost of executing the block, in units of one transfer.
     pub fn get_weight(&self) -> usize {
         const EMPTY_BLOCK_WEIGHT: usize = 8;
         let requests = self.block.requests.iter().map(|request| request.get_weight());
         let commands = self.block.commands.iter().map(Command::get_weight);
         EMPTY_BLOCK_WEIGHT + requests.chain(commands).sum::<usize>()
+    }
+
+    /// Returns the memory that the decoded block occupies, in units of one transfer.
+    pub fn estimate_memory_weight(&self) -> usize {
+        /// A head's counters for one currency and channel encode to as few as 11 bytes, and
+        /// occupy as much memory as a transfer.
+        const CONTROL_BYTES_PER_UNIT: usize = 8;
+        let control_sizes = self.block.commands.iter().map(|command| match command {
+            Command::Control(control) => Event::Control(Cow::Borrowed(control)).encode().len(),
+            _ => 0,
+        });
+        self.get_weight() + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
     }
 
     /// Calls `visit` with the index of each event and the event.

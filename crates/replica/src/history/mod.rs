@@ -12,6 +12,8 @@ mod payments;
 mod reader;
 mod resolutions;
 mod scan;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;
@@ -137,7 +139,7 @@ impl History {
         self.insert_keys(&block);
         self.append_resolutions(&block)?;
         self.append_received_outcomes(&block)?;
-        let (height, weight) = (block.height(), block.get_weight());
+        let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));
         cache.weight += weight;
