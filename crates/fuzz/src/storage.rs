@@ -166,11 +166,8 @@ pub fn open_data_directory((edits, marker): (DiskEdits, Option<Vec<u8>>)) {
 
 pub fn read_mirror_files(edits: DiskEdits) {
     let genesis = FIXTURE.genesis.clone();
-    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0, holder_count: 1 };
-    let Ok((mut mirror, reader)) = Mirror::open(config, edits.apply(&FIXTURE.disk, "mirror-"))
-    else {
-        return;
-    };
+    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0 };
+    let (mut mirror, reader) = Mirror::open(config, edits.apply(&FIXTURE.disk, "mirror-"));
     for (number, checkpoint) in [(1, 1), (2, 2), (300, 3), (404, 4)] {
         _ = reader.read(AccountId::new(RegionId(1), BankId(2), number).unwrap(), checkpoint);
         _ = mirror.poll_output(QueuePorts::default().now());

@@ -1,8 +1,9 @@
 //! What the leader does for one term: it serves other regions, and coordinates its own holders.
 
-mod assignment;
 mod coordinator;
 mod feed;
+mod prober;
+mod push;
 mod scan_receiver;
 mod scan_sender;
 mod send_cursor;
@@ -13,13 +14,17 @@ use zledger_types::{Lane, MAX_REGION_COUNT, MAX_REPLICA_COUNT, RegionId, RegionV
 
 use self::coordinator::Coordinator;
 use self::feed::Feed;
+pub use self::prober::Prober;
+use self::push::{PushReceiver, PushSender};
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::message::{HolderStatus, Outbox, RegionMessage, ScanRequest, SessionId};
+use crate::message::{
+    Assignment, HolderStatus, LinkedDelta, Outbox, RegionMessage, ScanRequest, SessionId,
+};
 use crate::{AccountScan, MirrorConfig};
 
 /// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
-pub const MAX_CONTROL_LANE_BYTES: usize = 8 << 10;
+const MAX_CONTROL_LANE_BYTES: usize = 8 << 10;
 const MAX_SCAN_SENDERS: usize = MAX_REGION_COUNT + MAX_REPLICA_COUNT;
 
 /// The parts of the mirror that outlive a term.
@@ -31,6 +36,16 @@ pub struct Context<'a> {
     pub outbox: &'a mut Outbox,
     /// Whether a replay has priority over large transfers.
     pub should_defer: bool,
+    pub prober: &'a mut Prober,
+    /// Whether protocol version 3 is active, so that every region confirms the pushes it relays.
+    pub has_linked_pushes: bool,
+}
+
+impl Context<'_> {
+    /// See [`Prober::poll_is_drained`].
+    fn poll_is_drained(&mut self, region: RegionId, lane: Lane, sent_at_ms: u64) -> bool {
+        self.prober.poll_is_drained(self.now_ms, (region, lane), sent_at_ms, self.outbox)
+    }
 }
 
 /// See the module documentation.
@@ -38,6 +53,7 @@ pub struct Leader {
     coordinator: Coordinator,
     scan_senders: BTreeMap<(RegionId, SessionId), ScanSender>,
     source_ids: SessionId,
+    pushes: BTreeMap<RegionId, (PushSender, PushReceiver)>,
 }
 
 impl Leader {
@@ -46,6 +62,9 @@ impl Leader {
             coordinator: Coordinator::new(config, term),
             scan_senders: BTreeMap::new(),
             source_ids: SessionId { term, sequence: 0 },
+            pushes: (config.iter_origins())
+                .map(|region| (region, (PushSender::new(region), PushReceiver::default())))
+                .collect(),
         }
     }
 
@@ -59,8 +78,16 @@ impl Leader {
         }
     }
 
-    pub fn handle_standby(&mut self, now_ms: u64, replica: u8) {
-        self.coordinator.assigner.handle_report(now_ms, replica, None);
+    /// Makes a replica of an earlier release a holder, because the majority may need it.
+    pub fn handle_standby(&mut self, context: &mut Context, replica: u8) {
+        let SessionId { term, sequence } = self.source_ids.allocate_next();
+        let holders = self.coordinator.list_holders().into_iter().chain([replica]).collect();
+        let assignment = Assignment { term, sequence, holders, removed: Vec::new() };
+        context.outbox.send_assignment(replica, assignment);
+    }
+
+    pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {
+        self.pushes.values_mut().for_each(|(sender, _)| sender.push_delta(context, linked));
     }
 
     pub fn handle_scan(&mut self, scan: AccountScan) {
@@ -77,15 +104,19 @@ impl Leader {
     ) {
         let Some(feed) = self.coordinator.feeds.get_mut(&from) else { return };
         match message {
-            RegionMessage::Push(delta) => context.buffers[from.index()].insert(delta),
+            RegionMessage::Push(_) => {}
+            RegionMessage::LinkedPush(linked) => {
+                if let Some((_, receiver)) = self.pushes.get_mut(&from) {
+                    receiver.handle_push(linked);
+                }
+            }
             RegionMessage::Pull { origin, since_height, max_height } => {
                 answer_pull(context, from, origin, since_height, max_height);
             }
             RegionMessage::PullReply { origin, since_height, deltas } => {
-                let Some(buffer) = context.buffers.get_mut(origin.index()) else { return };
-                deltas.into_iter().for_each(|delta| buffer.insert(delta));
-                if origin == from && !buffer.has_successor(since_height) {
-                    feed.handle_origin_miss(since_height);
+                context.prober.handle_pull_reply(from, since_height);
+                if let Some(feed) = self.coordinator.feeds.get_mut(&origin) {
+                    feed.handle_pull_reply(context, from, since_height, deltas);
                 }
             }
             RegionMessage::ScanRequest(request) => self.handle_scan_request(context, from, request),
@@ -115,8 +146,16 @@ impl Leader {
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         self.scan_senders.retain(|_, sender| !sender.is_expired(context.now_ms));
+        let cut = view.global.latest_checkpoint.as_ref().map(|checkpoint| &checkpoint.cut);
+        let checkpointed_height = cut.map_or(0, |cut| cut.get_height(context.config.region));
         for sender in self.scan_senders.values_mut() {
-            sender.poll(context.now_ms, context.outbox);
+            sender.poll(context, checkpointed_height);
+        }
+        for (&region, (sender, receiver)) in &mut self.pushes {
+            sender.advance_window(context);
+            if let Some(head) = cut.and_then(|cut| cut.get_head(region)) {
+                receiver.confirm_deltas(head.blocks, &mut context.buffers[region.index()]);
+            }
         }
         self.coordinator.poll(context, view);
     }
@@ -136,8 +175,9 @@ fn answer_pull(
 ) {
     let Some(buffer) = context.buffers.get(origin.index()) else { return };
     let deltas: Vec<_> = buffer.get_chain(since_height, max_height).into_iter().cloned().collect();
-    let is_small =
-        deltas.iter().map(Delta::get_byte_count).sum::<usize>() <= MAX_CONTROL_LANE_BYTES;
+    let byte_count: usize = deltas.iter().map(Delta::get_byte_count).sum();
+    // An empty reply answers a probe or starts a scan. Neither may overtake queued data.
+    let is_small = (1..=MAX_CONTROL_LANE_BYTES).contains(&byte_count);
     let lane = if is_small { Lane::Control } else { Lane::Background };
     let message = RegionMessage::PullReply { origin, since_height, deltas };
     context.outbox.send_to_region(requester, lane, message);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Lane, RegionId};
+use zledger_types::{Hash, Lane, ProtocolVersion, RegionId};
 
 use crate::MirrorOutput;
 use crate::change_buffer::Delta;
@@ -15,13 +15,20 @@ pub enum Message {
     Status(HolderStatus),
     Holder(HolderMessage),
     Region(RegionMessage),
-    /// From a replica that holds no mirror to its leader, periodically.
+    /// From a replica of release 0.1 or 0.2 that holds no mirror to its leader, periodically.
     Standby,
     Assignment(Assignment),
 }
 
 impl Format for Message {
     const TAG: Tag = Tag::MirrorMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Region(RegionMessage::LinkedPush(_)) => ProtocolVersion::V3,
+            _ => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// An id that increases within one region, across leaders.
@@ -50,13 +57,13 @@ pub struct HolderStatus {
     pub origins: Vec<OriginStatus>,
 }
 
-/// From a leader to its replicas. A replica that neither list names keeps its role.
+/// The leader's answer to [`Message::Standby`]. Only releases 0.1 and 0.2 act on it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub term: u64,
     /// Increases within a term.
     pub sequence: u64,
-    /// The responsive replicas that hold mirrors, or are to begin.
+    /// The replicas that hold mirrors, or are to begin.
     pub holders: Vec<u8>,
     /// The replicas that are to delete theirs.
     pub removed: Vec<u8>,
@@ -82,9 +89,11 @@ pub enum HolderMessage {
 /// From one region's leader to another's.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RegionMessage {
-    /// The sender's changes at one seal.
+    /// The sender's changes at one seal, before protocol version 3. They cannot be confirmed, so
+    /// only releases 0.1 and 0.2 use them.
     Push(Delta),
-    /// Asks for the buffered changes of `origin`, which need not be the receiver.
+    /// Asks for the buffered changes of `origin`, which need not be the receiver. A checkpoint
+    /// covers `max_height`.
     Pull { origin: RegionId, since_height: u64, max_height: u64 },
     /// Without deltas if the sender's buffer does not have the one after `since_height`.
     PullReply { origin: RegionId, since_height: u64, deltas: Vec<Delta> },
@@ -96,6 +105,18 @@ pub enum RegionMessage {
     ScanCancel(SessionId),
     /// The origin cannot continue the scan.
     ScanAbort(SessionId),
+    /// The sender's changes at one seal.
+    LinkedPush(LinkedDelta),
+}
+
+/// One seal's changes, with the roots of the origin's block tree that identify their chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkedDelta {
+    pub delta: Delta,
+    /// The root at `delta.since_height`, unless the sender's mirror missed that seal.
+    pub since_root: Option<Hash>,
+    /// The root at `delta.height`.
+    pub root: Hash,
 }
 
 /// The requester's state of one scan.
@@ -136,10 +157,6 @@ impl Outbox {
 
     pub fn send_to_leader(&mut self, leader: u8, status: HolderStatus) {
         self.0.push(MirrorOutput::SendToReplica(leader, Message::Status(status).encode().into()));
-    }
-
-    pub fn send_standby(&mut self, leader: u8) {
-        self.0.push(MirrorOutput::SendToReplica(leader, Message::Standby.encode().into()));
     }
 
     pub fn send_assignment(&mut self, replica: u8, assignment: Assignment) {

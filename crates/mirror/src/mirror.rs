@@ -6,23 +6,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_storage::Disk;
 use zledger_types::encoding::Format;
-use zledger_types::{Account, AccountChanges, Control, Genesis, Lane, Now, RegionId, RegionView};
+use zledger_types::{
+    Account, AccountChanges, Control, Genesis, Hash, Lane, Now, ProtocolVersion, RegionId,
+    RegionView, TreeHead,
+};
 
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
-use crate::leader::{Context, Leader, MAX_CONTROL_LANE_BYTES};
-use crate::message::{Assignment, Message, Outbox, RegionMessage};
+use crate::leader::{Context, Leader, Prober};
+use crate::message::{LinkedDelta, Message, Outbox};
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
 /// After a disk error, the holder pauses for this long and then reopens its files.
 const REOPEN_DELAY_MS: u64 = 2000;
-const STANDBY_INTERVAL_MS: u64 = 500;
 
-/// Identifies the replica and its region's holders.
+/// Identifies the replica.
 #[derive(Clone, Debug)]
 pub struct MirrorConfig {
     /// The trust root.
@@ -31,9 +33,6 @@ pub struct MirrorConfig {
     pub region: RegionId,
     /// The replica's index.
     pub replica: u8,
-    /// The number of replicas that hold mirrors, at first those with the lowest indexes. Usually
-    /// 3, or the replica count if that is lower.
-    pub holder_count: u8,
 }
 
 impl MirrorConfig {
@@ -78,54 +77,43 @@ pub struct Mirror {
     view: Option<Arc<RegionView>>,
     backlog: BacklogMonitor,
     /// Indexed by region. Followers fill their own region's too, in case they become the leader.
+    /// Those of other regions contain only changes that a checkpoint covers.
     buffers: Vec<ChangeBuffer>,
+    /// The block tree at the last call of [`Self::handle_changes`].
+    last_seal: Option<TreeHead>,
+    prober: Prober,
     leader_replica: Option<u8>,
     leader: Option<Leader>,
     holder: Option<Holder>,
-    /// Set while this replica is a holder whose store is not open.
+    /// Set while the store is not open, unless there is no other region.
     open_store_at_ms: Option<u64>,
-    /// The term and sequence of the last assignment.
-    assignment_id: (u64, u64),
-    next_standby_ms: u64,
     outbox: Outbox,
 }
 
 impl Mirror {
     /// Opens the files in `disk` whose names start with `mirror-`, and discards damaged ones.
-    /// Fails only if `config` is invalid.
-    pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> io::Result<(Self, MirrorReader)> {
+    pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> (Self, MirrorReader) {
         let regions = config.genesis.regions();
-        let replica_count = regions.get(config.region.index()).map_or(0, |r| r.replica_keys.len());
-        if !(1..=replica_count).contains(&config.holder_count.into()) {
-            let message = format!(
-                "holder_count is {}; expected 1 to {replica_count}, the replica count of region {}",
-                config.holder_count, config.region
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
-        let is_holder = regions.len() > 1
-            && (config.replica < config.holder_count || Store::has_files(&*disk).unwrap_or(false));
-        let reader = MirrorReader::default();
-        reader.publish_holders((0..config.holder_count).collect());
+        let is_holder = regions.len() > 1;
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
             config,
             disk,
-            reader,
+            reader: MirrorReader::default(),
+            last_seal: None,
+            prober: Prober::default(),
             view: None,
             backlog: BacklogMonitor::default(),
             leader_replica: None,
             leader: None,
             holder: None,
             open_store_at_ms: is_holder.then_some(0),
-            assignment_id: (0, 0),
-            next_standby_ms: 0,
             outbox: Outbox::default(),
         };
         mirror.poll_holder(0);
         let reader = mirror.reader.clone();
-        Ok((mirror, reader))
+        (mirror, reader)
     }
 
     /// Call at every seal, and when the latest or the readable checkpoint changes.
@@ -142,20 +130,18 @@ impl Mirror {
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
     }
 
-    /// Call at every seal, on every replica.
-    pub fn handle_changes(&mut self, changes: Arc<AccountChanges>) {
+    /// Call at every seal, on every replica. `root` is that of the block tree in the seal's head.
+    pub fn handle_changes(&mut self, now: Now, changes: Arc<AccountChanges>, root: Hash) {
         if !self.has_origins() {
             return;
         }
+        let previous = self.last_seal.replace(TreeHead { size: changes.height, root });
+        let since_root = previous.filter(|it| it.size == changes.previous_height).map(|it| it.root);
         // Changes that are too large leave a gap in the buffer, which a scan covers.
         let Some(delta) = Delta::encode(changes) else { return };
-        if self.leader.is_some() && delta.get_byte_count() <= MAX_CONTROL_LANE_BYTES {
-            for region in self.config.iter_origins() {
-                let message = RegionMessage::Push(delta.clone());
-                self.outbox.send_to_region(region, Lane::Control, message);
-            }
-        }
-        self.buffers[self.config.region.index()].insert(delta);
+        let linked = LinkedDelta { delta, since_root, root };
+        self.run_as_leader(now, |leader, context| leader.push_delta(context, &linked));
+        self.buffers[self.config.region.index()].insert(linked.delta);
     }
 
     /// Call once for each [`MirrorOutput::RequestScan`].
@@ -179,12 +165,7 @@ impl Mirror {
                 }
             }
             Ok(Message::Standby) => {
-                self.run_as_leader(now, |leader, context| {
-                    leader.handle_standby(context.now_ms, from)
-                });
-            }
-            Ok(Message::Assignment(assignment)) if self.leader_replica == Some(from) => {
-                self.handle_assignment(assignment);
+                self.run_as_leader(now, |leader, context| leader.handle_standby(context, from));
             }
             Ok(Message::Assignment(_)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
@@ -205,7 +186,7 @@ impl Mirror {
         }
     }
 
-    /// Limits the disk writes of this replica's present holder, if it has one.
+    /// Limits the holder's disk writes, if its store is open.
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
         if let Some(holder) = &mut self.holder {
             holder.set_write_rate(bytes_per_second);
@@ -216,7 +197,6 @@ impl Mirror {
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
         self.poll_holder(now.monotonic_ms());
-        self.poll_standby(now.monotonic_ms());
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {
@@ -243,46 +223,12 @@ impl Mirror {
             config: &self.config,
             buffers: &mut self.buffers,
             outbox: &mut self.outbox,
+            prober: &mut self.prober,
+            has_linked_pushes: (self.view.as_ref())
+                .is_some_and(|view| view.administration.protocol_version >= ProtocolVersion::V3),
             should_defer: self.backlog.should_defer(now.monotonic_ms()),
         };
         action(leader, &mut context);
-    }
-
-    fn handle_assignment(
-        &mut self,
-        Assignment { term, sequence, mut holders, removed }: Assignment,
-    ) {
-        if (term, sequence) <= self.assignment_id {
-            return;
-        }
-        self.assignment_id = (term, sequence);
-        let is_holder = self.holder.is_some() || self.open_store_at_ms.is_some();
-        if !is_holder && holders.contains(&self.config.replica) {
-            tracing::info!("this replica replaces a mirror holder");
-            self.open_store_at_ms = Some(0);
-        } else if is_holder && removed.contains(&self.config.replica) {
-            tracing::info!("other replicas hold the mirrors; removing this replica's");
-            (self.holder, self.open_store_at_ms) = (None, None);
-            if let Err(error) = Store::remove_files(&*self.disk, &self.reader) {
-                tracing::warn!(%error, "the mirror's files stay until the next start");
-            }
-        }
-        // A new leader has not yet heard from every holder.
-        let mut previous = self.reader.list_holders();
-        previous.retain(|holder| !holders.contains(holder) && !removed.contains(holder));
-        holders.extend(previous);
-        holders.truncate(self.config.holder_count.into());
-        self.reader.publish_holders(holders);
-    }
-
-    fn poll_standby(&mut self, now_ms: u64) {
-        let is_standby = self.holder.is_none() && self.open_store_at_ms.is_none();
-        if let Some(leader) = self.leader_replica.filter(|_| is_standby && self.has_origins())
-            && now_ms >= self.next_standby_ms
-        {
-            self.next_standby_ms = now_ms + STANDBY_INTERVAL_MS;
-            self.outbox.send_standby(leader);
-        }
     }
 
     fn poll_holder(&mut self, now_ms: u64) {

@@ -19,7 +19,6 @@ pub struct MirrorCursor {
 #[derive(Clone, Default)]
 pub struct MirrorReader {
     contents: Arc<RwLock<Arc<Contents>>>,
-    holders: Arc<RwLock<Vec<u8>>>,
 }
 
 impl MirrorReader {
@@ -42,11 +41,6 @@ impl MirrorReader {
         Ok(contents.read_account(id, number))
     }
 
-    /// Returns the replicas that the leader last named as holders.
-    pub fn list_holders(&self) -> Vec<u8> {
-        self.holders.read().clone()
-    }
-
     /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is
     /// discarded and rebuilt. Merges during a pass can make it skip or repeat pages.
     pub fn verify_next(&self, cursor: &mut MirrorCursor) -> io::Result<Option<u64>> {
@@ -60,10 +54,6 @@ impl MirrorReader {
         };
         cursor.page_index += 1;
         layer.verify_page(page).inspect_err(|error| layer.mark_damaged(error)).map(Some)
-    }
-
-    pub(crate) fn publish_holders(&self, holders: Vec<u8>) {
-        *self.holders.write() = holders;
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

@@ -26,7 +26,6 @@ use crate::pacer::Pacer;
 use crate::target::{Target, TargetHead};
 use crate::{MirrorConfig, MirrorReader};
 
-const FILE_PREFIX: &str = "mirror-";
 const MAX_PINNED_CHECKPOINTS: usize = 16;
 /// An origin with this many layers takes no delta until a merge ends.
 const MAX_LAYER_COUNT: usize = 256;
@@ -88,20 +87,6 @@ impl Store {
         })
     }
 
-    /// Returns whether `disk` has the files of a store.
-    pub fn has_files(disk: &dyn Disk) -> io::Result<bool> {
-        Ok(disk.list()?.iter().any(|name| name.starts_with(FILE_PREFIX)))
-    }
-
-    /// Removes the files of a store that is not open. The manifests go first.
-    pub fn remove_files(disk: &dyn Disk, reader: &MirrorReader) -> io::Result<()> {
-        reader.publish(Contents::default());
-        let mut names = disk.list()?;
-        names.retain(|name| name.starts_with(FILE_PREFIX));
-        names.sort_by_key(|name| !name.contains("manifest"));
-        names.iter().try_for_each(|name| disk.remove(name).and_then(|()| disk.sync_directory()))
-    }
-
     /// Returns the highest height at which the store has the exact accounts of `origin`.
     pub fn get_height(&self, origin: usize) -> u64 {
         self.heights[origin]
@@ -137,17 +122,19 @@ impl Store {
         Ok(())
     }
 
-    /// Pins and commits `target` if every origin's top layer has the accounts of its head, or
-    /// that head is optional.
+    /// Pins and commits `target` if every origin's top layer has the accounts of its head. An
+    /// optional head may be missing, unless reads of its origin would then be refused where the
+    /// oldest pinned checkpoint answers them.
     pub fn pin_if_reached(&mut self, target: &Target) -> io::Result<()> {
         let heads: Vec<_> = (target.heads.iter().enumerate())
             .map(|(origin, head)| self.match_head(origin, head.as_ref()?))
             .collect();
         let checkpoints = &mut self.contents.checkpoints;
         let is_reached = (0..heads.len()).all(|origin| {
+            let is_served = checkpoints.first().is_some_and(|it| it.heads[origin].is_some());
             origin == self.own_region
                 || heads[origin].is_some()
-                || target.heads[origin].is_none_or(|head| head.is_optional)
+                || target.heads[origin].is_none_or(|head| head.is_optional && !is_served)
         });
         let is_new = checkpoints.last().is_none_or(|last| last.number < target.number);
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {

@@ -163,8 +163,9 @@ impl Executor {
     }
 
     fn publish_seal(&mut self, seal: Seal, view: Arc<RegionView>, term: u64, ports: &impl Ports) {
+        let root = seal.head.blocks.root;
         ports.send(GatewayInput::Head(Box::new(seal.head), view.clone(), term));
-        ports.send(MirrorInput::Seal(Arc::new(seal.changes), view.clone()));
+        ports.send(MirrorInput::Seal(Arc::new(seal.changes), root, view.clone()));
         for since_height in self.scan_requests.drain(..) {
             let accounts = Box::new(self.ledger.freeze_accounts().into_changed_since(since_height));
             ports.send(MirrorInput::Scan(AccountScan {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
-use zledger_types::{AccountChanges, Command, RegionId, RegionView};
+use zledger_types::{AccountChanges, Command, Hash, RegionId, RegionView};
 
 use crate::context::Context;
 use crate::gateway_host::RoutedMessage;
@@ -25,8 +25,8 @@ pub enum MirrorInput {
         /// Present if this replica accepts proposals.
         leadership: Option<Leadership>,
     },
-    /// A sealed block was executed.
-    Seal(Arc<AccountChanges>, Arc<RegionView>),
+    /// A sealed block was executed, after which the block tree has this root.
+    Seal(Arc<AccountChanges>, Hash, Arc<RegionView>),
     /// The answer to [`ExecutorInput::RequestScan`].
     Scan(AccountScan),
     /// A message from the replica with the index.
@@ -58,8 +58,8 @@ impl Actor for MirrorHost {
                 self.leadership = leadership;
                 mirror.handle_leader(leader, term);
             }
-            MirrorInput::Seal(changes, view) => {
-                mirror.handle_changes(changes);
+            MirrorInput::Seal(changes, root, view) => {
+                mirror.handle_changes(now, changes, root);
                 mirror.handle_view(now, view);
             }
             MirrorInput::Scan(scan) => mirror.handle_scan(scan),

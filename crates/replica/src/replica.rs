@@ -69,11 +69,8 @@ impl<P: Ports> Replica<P> {
             genesis: genesis.clone(),
             region: signer.region,
             replica: signer.replica,
-            holder_count: settings
-                .mirror_holder_count
-                .min(genesis.get_replica_count(signer.region)),
         };
-        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
+        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
         let (secret, cache_weight) =
             (health.get_identity().index_secret, settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();

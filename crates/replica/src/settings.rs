@@ -24,8 +24,6 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
     pub link_bandwidths_mbit: BTreeMap<String, u32>,
-    /// The number of replicas that hold mirrors of the other regions.
-    pub mirror_holder_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
     /// How long a region without a proven quorum waits for the other regions.
@@ -57,7 +55,6 @@ impl Default for Settings {
             reserves_log_space: false,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
-            mirror_holder_count: 3,
             tolerated_rollbacks: 1,
             unproven_wait_ms: 10_000,
             snapshot_interval: 2_000_000,

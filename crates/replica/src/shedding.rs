@@ -59,7 +59,7 @@ impl Effect {
             Self::Gateway(GatewayInput::Route(..) | GatewayInput::Seal(_)) => {
                 (GatewayMessages, RECORD_BYTES)
             }
-            Self::Mirror(MirrorInput::Seal(changes, _)) => {
+            Self::Mirror(MirrorInput::Seal(changes, ..)) => {
                 (MirrorSeals, RECORD_BYTES + changes.accounts.len() * size_of::<Account>())
             }
             Self::Mirror(

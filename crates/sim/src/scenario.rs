@@ -169,10 +169,12 @@ fn generate_settings(random: &mut Random) -> Settings {
         link.max_buffered_count = random.choose_item(&[40, 1_000_000, 1_000_000]);
     }
     let initial_segment_bytes = random.draw_logarithmic(4 << 10..=64 << 10);
+    let election_timeout_ms = random.choose_item(&[150, 300, 300]);
+    // Without this draw, every recorded seed would name another scenario.
+    random.choose_item(&[(); 5]);
     Settings {
-        election_timeout_ms: random.choose_item(&[150, 300, 300]),
+        election_timeout_ms,
         link,
-        mirror_holder_count: random.choose_item(&[1, 2, 3, 3, 3]),
         snapshot_interval: random.draw_logarithmic(200..=4000),
         block_cache_weight: random.draw_logarithmic(1..=2000) as usize,
         background_bytes_per_second: random.draw_logarithmic(64 << 10..=16 << 20),

@@ -323,7 +323,7 @@ impl World {
                 self.budget.charge_message(self.now_us, region, *to)?;
             }
             Effect::Gateway(GatewayInput::Head(head, ..)) => checker.check_head(head)?,
-            Effect::Mirror(MirrorInput::Seal(changes, _)) => {
+            Effect::Mirror(MirrorInput::Seal(changes, ..)) => {
                 checker.check_changes(region, changes)?;
             }
             Effect::Peer((_, PeerMessage::Repair(_))) => coverage.count(Counter::LogRepairMessage),

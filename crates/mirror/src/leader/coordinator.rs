@@ -1,25 +1,28 @@
-//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority has it.
+//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority of the
+//! voters has it. After any minority's crash, some replica then still serves it.
 //!
 //! A holder can only pin a checkpoint at which it stops, so the leader gives all of them the same
 //! target, and keeps it until it is readable or evidently out of reach.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zledger_types::{Control, RegionId, RegionView};
 
 use super::Context;
-use super::assignment::{HolderAssigner, REPORT_TIMEOUT_MS};
 use super::feed::Feed;
 use crate::message::{HolderMessage, HolderStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
 
+/// A holder is unresponsive after this long without a status.
+const REPORT_TIMEOUT_MS: u64 = 2000;
 /// Bounds the rate of the holders' commits.
 const MIN_TARGET_INTERVAL_MS: u64 = 700;
 /// A target may be unreachable, such as after a scan at a later height.
 const TARGET_TIMEOUT_MS: u64 = 2500;
 const TARGET_RETRANSMISSION_TIMEOUT_MS: u64 = 250;
-/// An origin whose head is the same in this many checkpoints is cut off, and no longer waited for.
+/// An origin whose head is the same in this many checkpoints is cut off.
 const CUT_OFF_CHECKPOINT_COUNT: u64 = 10;
 
 struct HolderProgress {
@@ -37,7 +40,6 @@ pub struct Coordinator {
     scan_ids: SessionId,
     /// For each region, its height in the last target and the first target with that height.
     head_ages: BTreeMap<usize, (u64, u64)>,
-    pub assigner: HolderAssigner,
     pub feeds: BTreeMap<RegionId, Feed>,
 }
 
@@ -50,14 +52,12 @@ impl Coordinator {
             proposed_number: 0,
             scan_ids: SessionId { term, sequence: 0 },
             head_ages: BTreeMap::new(),
-            assigner: HolderAssigner::new(config.holder_count, term),
             feeds: config.iter_origins().map(|origin| (origin, Feed::new(origin))).collect(),
         }
     }
 
     /// `status` must have one origin per region.
     pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: HolderStatus) {
-        self.assigner.handle_report(now_ms, holder, Some(&status));
         for (origin, feed) in &mut self.feeds {
             feed.handle_status(now_ms, holder, status.origins[origin.index()]);
         }
@@ -66,12 +66,16 @@ impl Coordinator {
         self.holders.insert(holder, progress);
     }
 
+    /// Lists the responsive holders, from the one with the newest checkpoint.
+    pub fn list_holders(&self) -> Vec<u8> {
+        let mut holders: Vec<_> = self.holders.keys().copied().collect();
+        holders.sort_by_key(|holder| Reverse(self.holders[holder].status.checkpoints.last()));
+        holders
+    }
+
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        self.assigner.poll(now_ms, view.readable_checkpoint, context.outbox);
-        self.holders.retain(|&holder, progress| {
-            self.assigner.is_holder(holder) && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
-        });
+        self.holders.retain(|_, progress| now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS);
         self.propose_if_durable(context, view);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
@@ -95,9 +99,12 @@ impl Coordinator {
     }
 
     fn propose_if_durable(&mut self, context: &mut Context, view: &RegionView) {
-        let member_count = view.membership.get_current().members.len();
-        let majority = member_count.min(context.config.holder_count.into()) / 2 + 1;
-        let iter_numbers = || self.holders.values().flat_map(|holder| &holder.status.checkpoints);
+        let members = view.membership.get_current();
+        let majority = members.get_majority();
+        let iter_numbers = || {
+            let holders = members.list_voters().filter_map(|voter| self.holders.get(&voter));
+            holders.flat_map(|holder| &holder.status.checkpoints)
+        };
         let durable = iter_numbers()
             .filter(|&&number| number > self.proposed_number.max(view.readable_checkpoint))
             .filter(|&number| iter_numbers().filter(|&other| other == number).count() >= majority);
@@ -121,7 +128,7 @@ impl Coordinator {
         }
     }
 
-    /// A cut-off origin cannot answer a scan, so waiting for it would freeze every other origin.
+    /// A cut-off origin cannot answer a scan, so a holder that has lost it must not wait for it.
     fn mark_cut_off_origins(&mut self, target: &mut Target) {
         for (origin, head) in target.heads.iter_mut().enumerate() {
             let Some(head) = head else { continue };

@@ -15,6 +15,8 @@ use crate::target::TargetHead;
 
 const DELTA_RETRANSMISSION_TIMEOUT_MS: u64 = 500;
 const PULL_TIMEOUT_MS: u64 = 1000;
+/// An unanswered pull is probed after this long, so that its loss is known by its timeout.
+const PROBE_DELAY_MS: u64 = PULL_TIMEOUT_MS / 2;
 /// The interval between pulls while a replay has priority.
 const DEFERRED_PULL_INTERVAL_MS: u64 = 3000;
 
@@ -30,6 +32,8 @@ struct Gap {
 pub struct Feed {
     origin: RegionId,
     gaps: BTreeMap<u64, Gap>,
+    /// The time of each pull whose reply may still arrive, by region and `since_height`.
+    pending_pulls: BTreeMap<(RegionId, u64), u64>,
     next_deferred_pull_at_ms: u64,
     /// For each holder, the `since_height` and the time of the last delta.
     sent_deltas: BTreeMap<u8, (u64, u64)>,
@@ -42,6 +46,7 @@ impl Feed {
         Self {
             origin,
             gaps: BTreeMap::new(),
+            pending_pulls: BTreeMap::new(),
             next_deferred_pull_at_ms: 0,
             sent_deltas: BTreeMap::new(),
             scans: BTreeMap::new(),
@@ -52,9 +57,20 @@ impl Feed {
         self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, holder, status));
     }
 
-    /// Records that a pull from the origin did not give the successor of `since_height`.
-    pub fn handle_origin_miss(&mut self, since_height: u64) {
-        if let Some(gap) = self.gaps.get_mut(&since_height) {
+    pub fn handle_pull_reply(
+        &mut self,
+        context: &mut Context,
+        from: RegionId,
+        since_height: u64,
+        deltas: Vec<Delta>,
+    ) {
+        self.pending_pulls.remove(&(from, since_height));
+        let buffer = &mut context.buffers[self.origin.index()];
+        deltas.into_iter().for_each(|delta| buffer.insert(delta));
+        if let Some(gap) = self.gaps.get_mut(&since_height)
+            && from == self.origin
+            && !buffer.has_successor(since_height)
+        {
             gap.needs_scan = true;
         }
     }
@@ -72,6 +88,10 @@ impl Feed {
         session_ids: &mut SessionId,
     ) {
         self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbox));
+        self.pending_pulls.retain(|&(region, _), &mut at_ms| {
+            context.now_ms < at_ms + PROBE_DELAY_MS
+                || !context.poll_is_drained(region, Lane::Control, at_ms)
+        });
         heights.retain(|&holder, &mut height| {
             height < head.accounts_height && !self.scans.values().any(|s| s.has_holder(holder))
         });
@@ -126,7 +146,15 @@ impl Feed {
         let is_retry = gap.pulled_at_ms.replace(now_ms).is_some();
         // Pulling past the end of this gap fills later gaps in the same round trip.
         let max_height = head.accounts_height;
-        for region in context.config.iter_origins().filter(|&region| is_retry || region == origin) {
+        let may_relay = is_retry && context.has_linked_pushes;
+        for region in context.config.iter_origins().filter(|&region| may_relay || region == origin)
+        {
+            // A further reply would only wait behind the overdue one.
+            let mut pending = self.pending_pulls.range((region, 0)..=(region, u64::MAX));
+            if pending.any(|(_, at_ms)| now_ms >= at_ms + PULL_TIMEOUT_MS) {
+                continue;
+            }
+            self.pending_pulls.insert((region, since_height), now_ms);
             let message = RegionMessage::Pull { origin, since_height, max_height };
             context.outbox.send_to_region(region, Lane::Control, message);
         }

@@ -130,7 +130,8 @@ impl ScanReceiver {
     fn forward_chunks(&mut self, now_ms: u64, outbox: &mut Outbox) {
         for (&holder, cursor) in &mut self.holders {
             let window_end = cursor.get_acknowledged_count() + HOLDER_WINDOW_CHUNKS;
-            let indexes = cursor.poll_indexes(now_ms, window_end.min(self.request.received_count));
+            let end_index = window_end.min(self.request.received_count);
+            let indexes = cursor.poll_indexes(now_ms, end_index, || true);
             for (_, chunk) in self.window.range(indexes) {
                 let message =
                     HolderMessage::ScanChunk { origin: self.origin, chunk: chunk.clone() };

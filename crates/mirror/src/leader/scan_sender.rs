@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use zledger_types::{Lane, RegionId};
 
+use super::Context;
 use super::send_cursor::SendCursor;
 use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
-use crate::message::{Outbox, RegionMessage, ScanChunk, ScanRequest, SessionId};
+use crate::message::{RegionMessage, ScanChunk, ScanRequest, SessionId};
 use crate::{AccountScan, MirrorOutput};
 
 /// The largest number of chunks that are sent and not yet written by the holders.
@@ -29,6 +30,7 @@ pub struct ScanSender {
     window: BTreeMap<u64, ScanChunk>,
     encoded_count: u64,
     cursor: SendCursor,
+    last_sent_ms: u64,
 }
 
 enum AccountSource {
@@ -48,6 +50,7 @@ impl ScanSender {
             window: BTreeMap::new(),
             encoded_count: 0,
             cursor: SendCursor::new(RETRANSMISSION_TIMEOUT_MS),
+            last_sent_ms: 0,
         }
     }
 
@@ -76,21 +79,32 @@ impl ScanSender {
         now_ms >= self.heard_at_ms + REQUESTER_TIMEOUT_MS
     }
 
-    /// Encodes at most one chunk, and sends those that are due.
-    pub fn poll(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    /// Encodes at most one chunk, and sends those that are due. `checkpointed_height` is this
+    /// region's height in the latest checkpoint.
+    pub fn poll(&mut self, context: &mut Context, checkpointed_height: u64) {
+        let now_ms = context.now_ms;
         if let AccountSource::Pending { request_at_ms } = &mut self.accounts
             && now_ms >= *request_at_ms
         {
             *request_at_ms = now_ms + ACCOUNT_SCAN_TIMEOUT_MS;
-            outbox.0.push(MirrorOutput::RequestScan { since_height: self.request.since_height });
+            let since_height = self.request.since_height;
+            context.outbox.0.push(MirrorOutput::RequestScan { since_height });
         }
         let window_bytes: usize = self.window.values().map(|c| c.accounts.get_byte_count()).sum();
         if (self.window.len() as u64) < WINDOW_CHUNKS && window_bytes < WINDOW_BYTES {
             self.encode_chunk();
         }
-        for (_, chunk) in self.window.range(self.cursor.poll_indexes(now_ms, self.encoded_count)) {
+        // The last chunk makes the scan durable, so it waits until no restore can discard its seal.
+        let is_withheld = (self.window.last_key_value())
+            .is_some_and(|(_, chunk)| chunk.is_last && chunk.height > checkpointed_height);
+        let end_index = self.encoded_count - u64::from(is_withheld);
+        let indexes = self.cursor.poll_indexes(now_ms, end_index, || {
+            context.poll_is_drained(self.requester, Lane::Background, self.last_sent_ms)
+        });
+        for (_, chunk) in self.window.range(indexes) {
+            self.last_sent_ms = now_ms;
             let message = RegionMessage::ScanChunk(chunk.clone());
-            outbox.send_to_region(self.requester, Lane::Background, message);
+            context.outbox.send_to_region(self.requester, Lane::Background, message);
         }
     }
 

@@ -17,7 +17,6 @@ const TICK_MS: u64 = 10;
 const SEAL_INTERVAL_MS: u64 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 const ONE_WAY_DELAY_MS: u64 = 120;
-pub const HOLDER_COUNT: usize = 3;
 pub const REPLICA_COUNT: usize = 7;
 
 pub struct Replica {
@@ -37,6 +36,8 @@ pub struct RegionState {
     pub view: RegionView,
     pub changes_per_seal: usize,
     pub is_cut_off: bool,
+    /// While set, no new head of the region reaches a checkpoint.
+    pub are_heads_lost: bool,
     /// The peer whose messages are lost on the way to this region.
     pub unheard_region: Option<usize>,
     pub leader: usize,
@@ -61,6 +62,12 @@ pub struct Cluster {
     /// The probability that a message is lost, and also that it is duplicated and reordered.
     pub fault_probability: f64,
     pub wan_bytes: u64,
+    /// The rate of each lane of each link. Messages wait in an unbounded queue.
+    pub lane_bytes_per_ms: u64,
+    /// The time at which each queue is empty, by sender, receiver and lane.
+    drained_at_us: BTreeMap<(usize, RegionId, u8), u64>,
+    /// The longest time that a message has spent in a queue of [`Lane::Control`].
+    pub max_control_delay_ms: u64,
     pub verified_read_count: u64,
     /// By time and order of sending, with the receiving region.
     deliveries: BTreeMap<(u64, u64), (usize, Delivery)>,
@@ -81,10 +88,9 @@ fn create_genesis(region_count: usize) -> Genesis {
 fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -> RegionState {
     let region_count = genesis.regions().len();
     let create_replica = |replica| {
-        let (genesis, holder_count) = (genesis.clone(), HOLDER_COUNT as u8);
         let memory_disk = MemoryDisk::new();
         Replica {
-            config: MirrorConfig { genesis, region, replica, holder_count },
+            config: MirrorConfig { genesis: genesis.clone(), region, replica },
             disk: Arc::new(memory_disk.clone()),
             memory_disk,
             counters: Arc::default(),
@@ -107,6 +113,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
         },
         changes_per_seal: 5,
         is_cut_off: false,
+        are_heads_lost: false,
         unheard_region: None,
         leader: 0,
         term: 1,
@@ -141,16 +148,26 @@ impl Cluster {
             now_ms: 0,
             fault_probability: 0.0,
             wan_bytes: 0,
+            lane_bytes_per_ms: u64::MAX,
+            drained_at_us: BTreeMap::new(),
+            max_control_delay_ms: 0,
             verified_read_count: 0,
             deliveries: BTreeMap::new(),
             sent_count: 0,
             heads: Cut::new(account_counts.len()),
             checkpoints: Vec::new(),
         };
+        cluster.set_protocol_version(ProtocolVersion::LATEST);
         for region in 0..account_counts.len() {
             (0..REPLICA_COUNT).for_each(|replica| cluster.start_replica(region, replica));
         }
         cluster
+    }
+
+    pub fn set_protocol_version(&mut self, version: ProtocolVersion) {
+        for region in &mut self.regions {
+            Arc::make_mut(&mut region.view.administration).protocol_version = version;
+        }
     }
 
     fn get_now(&self) -> Now {
@@ -161,7 +178,7 @@ impl Cluster {
     pub fn start_replica(&mut self, region: usize, index: usize) {
         let replica = &mut self.regions[region].replicas[index];
         let disk = Arc::new(Metered(replica.disk.clone(), replica.counters.clone()));
-        replica.process = Some(Mirror::open(replica.config.clone(), disk).unwrap());
+        replica.process = Some(Mirror::open(replica.config.clone(), disk));
         let state = &mut self.regions[region];
         let (leader, term) = (state.leader, state.term);
         match leader == index {
@@ -290,7 +307,8 @@ impl Cluster {
     pub fn seal(&mut self, region: usize, change_count: usize) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
         let changes = Arc::new(state.model.seal(change_count, &mut self.random));
-        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(changes.clone()));
+        let root = state.model.compute_root();
+        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(now, changes.clone(), root));
         state.publish_view(now);
         for since_height in std::mem::take(&mut state.scan_requests) {
             let scan = state.model.create_scan(since_height);
@@ -298,7 +316,7 @@ impl Cluster {
                 leader.handle_scan(scan);
             }
         }
-        if !state.is_cut_off {
+        if !state.is_cut_off && !state.are_heads_lost {
             let head = state.model.create_head(self.now_ms);
             self.schedule_event(ONE_WAY_DELAY_MS + TICK_MS, region, Delivery::Head(head));
         }
@@ -337,14 +355,15 @@ impl Cluster {
                     payload: payload.clone(),
                 });
             }
-            MirrorOutput::SendToRegion(to, _, payload) => {
+            MirrorOutput::SendToRegion(to, lane, payload) => {
                 assert!(payload.len() <= 4 << 20);
                 let receiver = &self.regions[to.index()];
                 let is_cut = receiver.is_cut_off || receiver.unheard_region == Some(region);
                 if !is_cut && !self.regions[region].is_cut_off {
                     self.wan_bytes += payload.len() as u64;
                     let create = || Delivery::FromRegion(RegionId(region as u8), payload.clone());
-                    self.send(ONE_WAY_DELAY_MS, to.index(), create);
+                    let delay_ms = self.enqueue_message(region, to, lane, payload.len() as u64);
+                    self.send(delay_ms + ONE_WAY_DELAY_MS, to.index(), create);
                 }
             }
             MirrorOutput::Propose(Control::SetReadableCheckpoint(number)) => {
@@ -356,6 +375,17 @@ impl Cluster {
                 self.regions[region].scan_count += 1;
             }
         }
+    }
+
+    /// Returns the time until the message has left its queue.
+    fn enqueue_message(&mut self, from: usize, to: RegionId, lane: Lane, byte_count: u64) -> u64 {
+        let at_us = self.drained_at_us.entry((from, to, lane as u8)).or_default();
+        *at_us = (self.now_ms * 1000).max(*at_us) + byte_count * 1000 / self.lane_bytes_per_ms;
+        let delay_ms = *at_us / 1000 - self.now_ms;
+        if lane == Lane::Control {
+            self.max_control_delay_ms = self.max_control_delay_ms.max(delay_ms);
+        }
+        delay_ms
     }
 
     fn send(&mut self, delay_ms: u64, region: usize, create_delivery: impl Fn() -> Delivery) {

@@ -6,7 +6,10 @@ mod cluster;
 mod measurement;
 mod metered_disk;
 mod model;
+mod narrow_links;
+mod outages;
 mod random_faults;
+mod restore;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,7 +17,7 @@ use bytes::Bytes;
 use zledger_storage::{Fault, MemoryDisk};
 use zledger_types::{LinkMode, Now, RegionId};
 
-use crate::cluster::{Cluster, HOLDER_COUNT, REPLICA_COUNT};
+use crate::cluster::{Cluster, REPLICA_COUNT};
 
 const ALL_REGIONS: &[usize] = &[0, 1, 2];
 /// More accounts than a change buffer takes from one seal.
@@ -45,10 +48,9 @@ fn steady_state_follows_every_checkpoint_with_two_syncs_and_no_scan() {
     assert_eq!(checkpoint - first_checkpoint, 30);
     assert!(syncs - first_syncs <= 62, "{} syncs in 30 s", syncs - first_syncs);
     assert_eq!(count_scans(&cluster), scan_count);
-    for holder in 0..HOLDER_COUNT {
+    for holder in 0..REPLICA_COUNT {
         assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
     }
-    assert!(!cluster.can_serve(0, HOLDER_COUNT));
 }
 
 #[test]
@@ -149,40 +151,15 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.run_for(200);
     let readable = cluster.regions[0].view.readable_checkpoint;
-    (1..HOLDER_COUNT).for_each(|holder| cluster.crash_replica(0, holder));
-    (HOLDER_COUNT..REPLICA_COUNT).for_each(|standby| cluster.crash_replica(0, standby));
+    (3..REPLICA_COUNT).for_each(|holder| cluster.crash_replica(0, holder));
     cluster.run_for(60_000);
     assert_eq!(cluster.regions[0].view.readable_checkpoint, readable);
-    cluster.crash_replica(0, 0);
-    for holder in 0..HOLDER_COUNT {
+    (0..3).for_each(|holder| cluster.crash_replica(0, holder));
+    for holder in 0..REPLICA_COUNT {
         cluster.start_replica(0, holder);
         assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
     }
     cluster.run_until_current(10_000, &[0]);
-}
-
-#[test]
-fn holders_that_stay_down_are_replaced_and_the_surplus_is_removed() {
-    for (down_count, delay_ms) in [(1, 120_000), (2, 10_000), (3, 10_000)] {
-        let mut cluster = start_loaded_cluster(&[2000; 3]);
-        (0..down_count).for_each(|holder| cluster.crash_replica(0, holder));
-        cluster.elect_leader(0, 6);
-        let expected: Vec<_> = (down_count..down_count + HOLDER_COUNT).collect();
-        let elapsed_ms = cluster.run_until(delay_ms + 1000, |it| it.list_holders(0) == expected);
-        assert!(elapsed_ms >= delay_ms);
-        cluster.run_until_current(6000, &[0]);
-
-        (0..down_count).for_each(|holder| cluster.start_replica(0, holder));
-        cluster.start_replica(0, 3);
-        cluster.elect_leader(0, 0);
-        cluster.run_until(1000, |cluster| cluster.list_holders(0).len() == HOLDER_COUNT);
-        let holders = cluster.list_holders(0);
-        assert!(holders.iter().filter(|&&holder| cluster.can_serve(0, holder)).count() >= 2);
-        cluster.run_until_current(6000, &[0]);
-        let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
-        assert!(reader.list_holders().into_iter().map(usize::from).eq(holders.iter().copied()));
-        assert!((0..2100).all(|index| cluster.verify_read(0, holders[2], 1, index)));
-    }
 }
 
 #[test]
@@ -192,7 +169,9 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     cluster.run_for(2000);
     // Without their buffers, neither leader can supply region 2's accounts.
     cluster.start_replica(1, 0);
-    (0..2).for_each(|holder| cluster.replace_disk(0, holder, MemoryDisk::new()));
+    for holder in (0..REPLICA_COUNT).filter(|&holder| holder != 2) {
+        cluster.replace_disk(0, holder, MemoryDisk::new());
+    }
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
     assert!(!cluster.verify_read(0, 1, 2, 0));

@@ -62,12 +62,9 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-        // This replica comes first if it is a holder, and the others spread their reads.
-        let mut holders = context.mirror.list_holders();
-        let own_index = holders.iter().position(|&holder| holder == context.replica());
-        let first_index =
-            own_index.unwrap_or(usize::from(context.replica()) % holders.len().max(1));
-        holders.rotate_left(first_index);
+        // This replica comes first. A majority of the voters has the checkpoint.
+        let mut holders: Vec<_> = view.membership.get_current().members.keys().copied().collect();
+        holders.sort_by_key(|holder| holder.wrapping_sub(context.replica()));
         for replica in holders.into_iter().map(Some) {
             let (holder, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));

@@ -1,0 +1,92 @@
+//! Pushes send a seal's changes ahead of its head, so that they are present if an outage follows.
+//!
+//! A restore of the origin can still discard that seal and reuse its height. The receiver therefore
+//! uses or relays a push only once the roots of consecutive pushes link it to a checkpointed head.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zledger_types::{Lane, RegionId, TreeHead};
+
+use super::{Context, MAX_CONTROL_LANE_BYTES};
+use crate::change_buffer::ChangeBuffer;
+use crate::message::{LinkedDelta, RegionMessage};
+
+/// Bounds the pushes ahead of heads and global consensus to about a second at 1 Mbit/s.
+const WINDOW_BYTES: usize = 128 << 10;
+/// A window with fewer bytes needs no probe yet.
+const MIN_PROBED_BYTES: usize = WINDOW_BYTES / 8;
+/// The memory for one origin's pushes that await a checkpoint.
+const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
+
+/// Pushes to one region as much as its link carries. The region pulls the rest.
+pub struct PushSender {
+    region: RegionId,
+    /// The time and size of each push that may still be queued, oldest first.
+    window: VecDeque<(u64, usize)>,
+    byte_count: usize,
+}
+
+impl PushSender {
+    pub fn new(region: RegionId) -> Self {
+        Self { region, window: VecDeque::new(), byte_count: 0 }
+    }
+
+    pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {
+        let byte_count = linked.delta.get_byte_count();
+        if byte_count > MAX_CONTROL_LANE_BYTES || self.byte_count + byte_count > WINDOW_BYTES {
+            return;
+        }
+        self.window.push_back((context.now_ms, byte_count));
+        self.byte_count += byte_count;
+        let message = match context.has_linked_pushes {
+            true => RegionMessage::LinkedPush(linked.clone()),
+            false => RegionMessage::Push(linked.delta.clone()),
+        };
+        context.outbox.send_to_region(self.region, Lane::Control, message);
+    }
+
+    pub fn advance_window(&mut self, context: &mut Context) {
+        while self.byte_count >= MIN_PROBED_BYTES
+            && let Some((_, byte_count)) = (self.window).pop_front_if(|(at_ms, _)| {
+                context.poll_is_drained(self.region, Lane::Control, *at_ms)
+            })
+        {
+            self.byte_count -= byte_count;
+        }
+    }
+}
+
+/// One origin's pushes that no checkpoint has confirmed. The lowest are evicted first.
+#[derive(Default)]
+pub struct PushReceiver {
+    deltas_by_height: BTreeMap<u64, LinkedDelta>,
+    byte_count: usize,
+}
+
+impl PushReceiver {
+    pub fn handle_push(&mut self, linked: LinkedDelta) {
+        self.remove_delta(linked.delta.height);
+        self.byte_count += linked.delta.get_byte_count();
+        self.deltas_by_height.insert(linked.delta.height, linked);
+        while self.byte_count > MAX_UNCONFIRMED_BYTES
+            && let Some(&height) = self.deltas_by_height.keys().next()
+        {
+            self.remove_delta(height);
+        }
+    }
+
+    /// Moves the deltas that lead to `blocks`, the tree of a checkpointed head, into `buffer`.
+    pub fn confirm_deltas(&mut self, blocks: TreeHead, buffer: &mut ChangeBuffer) {
+        let (mut height, mut root) = (blocks.size, Some(blocks.root));
+        while let Some(linked) = self.remove_delta(height).filter(|it| Some(it.root) == root) {
+            (height, root) = (linked.delta.since_height, linked.since_root);
+            buffer.insert(linked.delta);
+        }
+    }
+
+    fn remove_delta(&mut self, height: u64) -> Option<LinkedDelta> {
+        let linked = self.deltas_by_height.remove(&height)?;
+        self.byte_count -= linked.delta.get_byte_count();
+        Some(linked)
+    }
+}

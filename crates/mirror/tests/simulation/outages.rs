@@ -1,0 +1,51 @@
+//! Neither an outage nor a minority's crash gets a remote read refused.
+
+use crate::cluster::{Cluster, REPLICA_COUNT};
+use crate::{ALL_REGIONS, start_loaded_cluster};
+
+/// Requires, at every tick, that some replica of each region answers for each other region.
+fn run_with_reads(cluster: &mut Cluster, duration_ms: u64) {
+    let end_ms = cluster.now_ms + duration_ms;
+    cluster.run_until(duration_ms, |cluster| {
+        for (region, origin) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+            assert!(
+                (0..REPLICA_COUNT).any(|replica| cluster.verify_read(region, replica, origin, 0)),
+                "region {region} refuses reads of region {origin} at {} ms",
+                cluster.now_ms
+            );
+        }
+        cluster.now_ms >= end_ms
+    });
+}
+
+#[test]
+fn reads_continue_after_the_crash_of_a_minority() {
+    for minority in [[0, 1, 2], [2, 3, 4], [0, 5, 6]] {
+        for cut_off_region in [None, Some(0), Some(2)] {
+            let mut cluster = start_loaded_cluster(&[200; 3]);
+            cut_off_region.inspect(|&region| cluster.regions[region].is_cut_off = true);
+            run_with_reads(&mut cluster, 1000);
+            minority.into_iter().for_each(|replica| cluster.crash_replica(0, replica));
+            cluster.elect_leader(0, (0..REPLICA_COUNT).find(|it| !minority.contains(it)).unwrap());
+            run_with_reads(&mut cluster, 15_000);
+            if cut_off_region != Some(0) {
+                cluster.run_until_current(3000, &[0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn region_stays_readable_if_its_last_changes_cannot_be_pulled() {
+    let mut cluster = start_loaded_cluster(&[200, 200, 20_000]);
+    cluster.seal(2, 4000);
+    cluster.regions[2].is_cut_off = true;
+    run_with_reads(&mut cluster, 20_000);
+    for replica in 0..REPLICA_COUNT {
+        cluster.crash_replica(0, replica);
+        cluster.start_replica(0, replica);
+    }
+    run_with_reads(&mut cluster, 20_000);
+    cluster.regions[2].is_cut_off = false;
+    cluster.run_until_current(6000, ALL_REGIONS);
+}
