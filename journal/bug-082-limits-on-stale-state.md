@@ -22,5 +22,7 @@ transfer takes its resend for a new one.
 `follower_that_missed_a_lower_max_accounts_opens_no_account_beyond_it` and
 `lagging_follower_with_a_low_disk_answers_a_resend`, in `crates/cli/tests/cluster/limits.rs`, failed before.
 
+`lagging_follower_whose_outbox_looks_full_answers_a_resend` fails without the second rule.
+
 **Cost.** A refusal takes one ReadIndex, so a replica without a leader answers 503 instead. Near the outbox's
 limit, a batch waits until the earlier ones are executed.

@@ -314,3 +314,29 @@ async fn import_larger_than_the_outbox_completes() {
     assert_eq!(cluster.get_balances("sg:1:1").await.0, 55);
     cluster.check_invariants().await;
 }
+
+#[tokio::test]
+async fn lagging_follower_whose_outbox_looks_full_answers_a_resend() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 3, |options| {
+        options.peer_proxies = true;
+        options.link_settings.max_buffered_count = 2;
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let [first, second] = [(); 2].map(|()| build_transfer("sg:1:1", "fra:1:1", 1));
+    cluster.send_transfer(&first).await;
+
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let original = async {
+        cluster.controller.heal(None, false).await.unwrap();
+        cluster.wait_until_final(&first).await;
+        cluster.send_transfer(&second).await;
+    };
+    let resend = async |client: Client| client.send_transfer(&second).await;
+    if let Err(error) = send_to_lagging_follower(&cluster, &follower, original, resend).await {
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
+    cluster.check_invariants().await;
+}
