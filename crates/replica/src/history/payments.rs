@@ -9,7 +9,7 @@ use zledger_types::{
     get_unix_ms,
 };
 
-use super::{History, HistoryReader, unpack_position};
+use super::{History, HistoryReader, Side, unpack_position};
 
 impl History {
     /// Returns the hashes of the secondary keys of `event`.
@@ -27,7 +27,10 @@ impl History {
         {
             return vec![(BankId::TREASURY, PaymentAttribute::Activation.compute_key())];
         }
-        let Some(transfer) = event.get_transfer() else { return Vec::new() };
+        // A refund repeats the transfer of its hold.
+        let Some(transfer) = Side::get_key(event).and(event.get_transfer()) else {
+            return Vec::new();
+        };
         let sender = transfer.debit_account.bank();
         let mut keys: Vec<_> =
             transfer.list_payment_keys().into_iter().map(|it| (sender, it)).collect();

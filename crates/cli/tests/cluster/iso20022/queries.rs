@@ -108,6 +108,9 @@ async fn query_tells_an_incoming_payment_from_an_own_one() {
     wait_until("fra learns of the refund", async || read_status("").await.status == "RJCT").await;
     assert!(read_status("").await.detail.unwrap().starts_with("an incoming payment from bank 1"));
     assert_eq!(read_status(&format_agent("DbtrAgt", BICS[2])).await.status, "PDNG");
+    // The refund has the transfer too, but is no second payment.
+    let ids = "OrgnlTxId=T-3 OrgnlEndToEndId=F";
+    assert_eq!(send_query(&cluster, "bank-1", ids, "").await, "RJCT AC03");
 }
 
 #[tokio::test]
