@@ -244,6 +244,26 @@ test("a one-way cut shows its direction, and then its backlog", async () => {
   assert.match(status, /down from sg to fra/);
 });
 
+test("a narrow page keeps the scroll position and focus of its links", async () => {
+  const narrowPage = await openPage(operatorConsole.url);
+  await narrowPage.setViewportSize({ width: 390, height: 800 });
+  const scroller = narrowPage.locator("#links .scroll");
+  await retryUntilPassing(async () => {
+    await scroller.focus();
+    assert.equal(
+      await scroller.evaluate((it) => Object.assign(it, { scrollLeft: 50 }).scrollLeft),
+      50,
+    );
+  });
+  const text = await scroller.innerText();
+  await retryUntilPassing(async () => assert.notEqual(await scroller.innerText(), text));
+  assert.deepEqual(await scroller.evaluate((it) => [it.scrollLeft, it.matches(":focus")]), [
+    50,
+    true,
+  ]);
+  await narrowPage.close();
+});
+
 test("Prometheus evaluates every rule, and its alert names the direction", async () => {
   await retryUntilPassing(async () => {
     const rules = await (await fetch(`http://${prometheusAddress}/api/v1/rules`)).text();
@@ -266,6 +286,20 @@ test("a held transfer has a verified proof, and its reference stays text", async
   const result = await page.innerText("#lookup-result");
   assert.ok(result.includes(MARKUP), result);
   assert.equal(await page.locator("#lookup-result img, #lookup-result b").count(), 0);
+});
+
+test("a lookup says so if its proof does not cover the status beside it", async () => {
+  const otherPage = await openPage(operatorConsole.url);
+  await otherPage.route("**/api/transfer?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.matches[0].transfer.status = "settled";
+    await route.fulfill({ json });
+  });
+  await retryUntilPassing(async () => {
+    const pattern = /settled.*Only the hold is proven.*sg now reports it as settled/s;
+    assert.match(await lookUpTransfer(heldTransfer.id, "1", otherPage), pattern);
+  });
+  await otherPage.close();
 });
 
 test("a lookup works with either bank or none, and says what a wrong input needs", async () => {
@@ -371,6 +405,11 @@ test("a region without a quorum blocks its links, and is not searched", async ()
   await load;
   await killReplicas("va", 1);
   await waitForText("#links", /sg → va\s+blocked.*va → sg\s+blocked.*to sg: va has no quorum/s);
+  await waitForText("#links", /va → sg\s+blocked[^\n]*stale: \d+ s ago/);
+  assert.match(
+    await cluster.runCommand("status").catch((it) => it.stdout),
+    /va -> sg[^\n]* 1 \(stale\) /,
+  );
   assert.match(await lookUpTransfer(strandedTransfer.id, ""), /in fra, sg\..*va did not answer/s);
   await saveScreenshot("no-quorum");
 });

@@ -180,7 +180,7 @@ function createLinkRow(link, now) {
       link.drain ? `${formatCount(link.drain.transfers_per_second)}/s` : MISSING,
       formatDuration(remainingSeconds && remainingSeconds * 1000),
     ]),
-    age.createLabel(),
+    link.observed_at ? age.createLabel() : createBadge("warning", "stale: age unknown"),
   ];
 }
 

@@ -176,3 +176,38 @@ async fn assert_first_read(client: &Client, account: &str, expected_available: &
     .await;
     assert_eq!(answer.unwrap().available, expected_available);
 }
+
+#[tokio::test]
+async fn limit_usage_is_not_read_from_an_isolated_replica() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 0).await;
+    cluster
+        .controller
+        .isolate(&cluster.topology.list_replicas()[0], Isolation::Full)
+        .await
+        .unwrap();
+    cluster.open_account("sg:1:2", 0).await;
+    let usage = cluster.run_json("admin limits usage --timeout 60").await;
+    assert_eq!(usage["sg"]["banks"]["1"]["max_accounts"]["used"], 2, "{usage}");
+}
+
+#[tokio::test]
+async fn replica_that_restarts_without_a_quorum_reports_the_value_of_its_backlog() {
+    let cluster = TestCluster::start(&["sg", "fra"], 3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    cluster.open_account("sg:1:1", 70).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let hold =
+        cluster.send_transfer(&crate::support::build_transfer("sg:1:1", "fra:1:1", 70)).await;
+    // A snapshot at the commit index leaves no seal to execute after the start.
+    let is_at_snapshot = async || {
+        let height = cluster.get_newest_status("sg").await.height;
+        height > hold.position.height && cluster.has_snapshots("sg", height)
+    };
+    crate::support::wait_until("a snapshot has the last block", is_at_snapshot).await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    let read_status = async || cluster.get_replica_status(&replicas[0]).await;
+    let status = crate::support::wait_for_value("the replica runs", read_status).await;
+    assert_eq!(serde_json::json!(status.links["fra"].buffered_amounts)["JPY"], "70");
+}

@@ -200,6 +200,6 @@ impl<'a> RegionView<'a> {
     }
 }
 
-fn is_committing(status: &Status) -> bool {
+pub(super) fn is_committing(status: &Status) -> bool {
     status.ready && status.head_age_ms.is_some_and(|it| it as f64 <= MAX_HEAD_AGE_SECONDS * 1e3)
 }

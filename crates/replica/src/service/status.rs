@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
-    ReplicaStatus, Stream, TimeSource, get_unix_ms,
+    ChannelView, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView, ReplicaStatus,
+    Stream, TimeSource, get_unix_ms,
 };
 
 use super::Service;
@@ -64,7 +64,7 @@ impl<P: Ports> Service<P> {
             protocol_version: view.administration.protocol_version,
             storage: context.health.get_status(now.monotonic_ms()),
             limits: context.limiter.get_status(now),
-            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
+            links: self.list_links(&view, clock.unix_ms),
             clock,
             alarms: alarms.collect(),
         }
@@ -81,7 +81,7 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    fn list_links(&self, view: &RegionView, head: Option<&Head>, now_ms: u64) -> Vec<LinkStatus> {
+    fn list_links(&self, view: &RegionView, now_ms: u64) -> Vec<LinkStatus> {
         let context = &self.context;
         let round_trips_ms = context.round_trips_ms.lock().clone();
         let link_settings = context.get_link_settings(view);
@@ -98,9 +98,7 @@ impl<P: Ports> Service<P> {
             received_count: peer.decided_count,
             buffered_parcel_count: self.count_buffered_parcels(view, region),
             oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
-            buffered_amounts: head
-                .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
-                .unwrap_or_default(),
+            buffered_amounts: sum_buffered_amounts(&view.channels[region.index()]),
             max_buffered_count: link_settings.max_buffered_count,
             drain_limit: view.administration.get_drain_limit(region, now_ms),
         });
@@ -159,7 +157,7 @@ impl<P: Ports> Service<P> {
     }
 }
 
-fn sum_buffered_amounts(channel: &ChannelSummary) -> BTreeMap<Currency, u128> {
+fn sum_buffered_amounts(channel: &ChannelView) -> BTreeMap<Currency, u128> {
     let flows = channel.flows.iter();
     flows
         .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))

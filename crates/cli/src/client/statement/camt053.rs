@@ -26,7 +26,7 @@ pub async fn find_interim_end(
     if is_closed_at(to).await? {
         return Ok(None);
     }
-    let clock = client.get_status(account.get_region()).await?.clock;
+    let clock = client.get_current_status(account.get_region()).await?.clock;
     // Release 0.1 does not report its clock.
     let (time, lead_ms) = clock.map_or((Timestamp::now(), 0), |it| (it.time, it.ledger_lead_ms));
     let now =
