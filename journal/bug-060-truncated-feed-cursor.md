@@ -22,5 +22,7 @@ cursor byte for byte. No server can tell the two apart.
 **Tests.** `activity::truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid` tries every
 length, and failed before.
 
+`earlier_release_cursor_that_is_truncated_within_its_block_is_refused` is expected to fail.
+
 **Cost.** A request with a cursor reads one more event. A cursor grows by one character for each digit of its
 number after the first.

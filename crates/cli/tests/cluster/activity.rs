@@ -162,6 +162,23 @@ async fn truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid
     assert!(count_events(&format!("{block}-6")).await.unwrap_err().has_code(ProblemCode::NotFound));
 }
 
+/// A known issue: the result is the valid cursor of another event, as earlier releases issued it.
+#[tokio::test]
+#[should_panic(expected = "the truncated cursor repeats events")]
+async fn earlier_release_cursor_that_is_truncated_within_its_block_is_refused() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let requests: Vec<_> = (0..12).map(|_| build_transfer("sg:1:1", "sg:2:1", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    let client = cluster.get_client("bank-2");
+    let events = read_feed(client, "sg", FeedQuery::default()).await;
+    let mut cursor = format!("{}-12", events[11].cursor.rsplit_once('-').unwrap().0);
+    cursor.pop();
+    let query = FeedQuery { cursor: Some(cursor), ..FeedQuery::default() };
+    assert!(client.get_events("sg", &query).await.is_err(), "the truncated cursor repeats events");
+}
+
 #[tokio::test]
 async fn day_closes_during_an_outage_and_its_statement_never_changes() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
