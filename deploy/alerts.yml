@@ -260,6 +260,16 @@ groups:
             No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
           runbook: docs/runbook.md#zledgerledgertimepaused
 
+      - alert: ZledgerTimeUnconfirmed
+        expr: >-
+          max by (region) (zledger_clock_unconfirmed and on (region, replica) zledger_leader == 1) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The clocks of {{ $labels.region }} agree on a time that is not confirmed
+          runbook: docs/runbook.md#zledgertimeunconfirmed
+
       - alert: ZledgerRegionClocksSkewed
         expr: >-
           max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) zledger_leader == 1) > 1

@@ -58,6 +58,9 @@ pub struct StatementSummary {
     pub direction: Option<Direction>,
     /// Whether the ledger's time has reached `to`, so that the statement can never change.
     pub is_closed: bool,
+    /// How often a time reset has reopened the period. Absent if none has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u16>,
     /// `available` at the start of the period.
     pub opening_balance: Amount,
     /// `available` at the end of the period.

@@ -31,6 +31,11 @@ pub trait Backend: Send + Sync + 'static {
         self.get_status().clock.unix_ms
     }
 
+    /// Returns the time of a majority's clocks, confirmed or not, by which credentials expire.
+    fn get_wall_clock_ms(&self) -> u64 {
+        self.get_unix_ms()
+    }
+
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;
 

@@ -85,7 +85,7 @@ impl<B: Backend> CredentialCheck<B> {
 
     /// The handshake has only checked the certificate against this machine's clock.
     pub fn has_expired(&self) -> bool {
-        self.backend.get_unix_ms() > self.identity.expires_at_ms
+        self.backend.get_wall_clock_ms() > self.identity.expires_at_ms
     }
 
     /// Returns once the certificate has expired or lost its validity, so that its connection can be closed.

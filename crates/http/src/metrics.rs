@@ -44,6 +44,7 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("clock_skew_seconds", "Own clock minus the voters' median", |it| Some(it.clock.as_ref()?.skew_ms? as f64 / 1000.0)),
     ("clock_region_skew_seconds", "The voters' median minus the other regions' time", |it| Some(it.clock.as_ref()?.region_skew_ms? as f64 / 1000.0)),
     ("clock_paused", "1 if no majority of the voters' clocks agrees", |it| Some((it.clock.as_ref()?.source == TimeSource::None).into())),
+    ("clock_unconfirmed", "1 if the voters' clocks agree on a time that is not confirmed", |it| Some(it.clock.as_ref()?.is_unconfirmed.into())),
     ("clock_ledger_lead_seconds", "Ledger time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.ledger_lead_ms))),
     ("clock_checkpoint_lead_seconds", "Checkpoint time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.checkpoint_lead_ms))),
     ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),

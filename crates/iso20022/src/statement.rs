@@ -47,9 +47,10 @@ impl Camt053Encoder {
         };
         let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
-        // An importer that drops repeated ids must still book the closed statement.
+        // An importer that drops repeated ids must still book the closed statement, and its revisions.
         let kind = if summary.is_closed { "camt.053" } else { "camt.053 interim" };
-        let id = hash_ids(&[kind, &summary.account, &start, &end, direction]);
+        let kind = summary.revision.map_or(kind.to_owned(), |it| format!("{kind} revision {it}"));
+        let id = hash_ids(&[&kind, &summary.account, &start, &end, direction]);
         let id = Uuid::from(id).simple().to_string();
         writer.open_document("camt.053.001.08");
         writer.open("BkToCstmrStmt");

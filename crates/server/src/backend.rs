@@ -37,6 +37,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.get_unix_ms()
     }
 
+    fn get_wall_clock_ms(&self) -> u64 {
+        self.service.get_wall_clock_ms()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         self.service.get_leader()
     }

@@ -6,7 +6,7 @@ use zledger_consensus::Entry;
 use zledger_replica::decode_block;
 use zledger_types::{
     AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ReceiptMode, RegionId,
-    Request, TimeSource, TransferId, get_unix_ms,
+    ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -69,6 +69,22 @@ impl World {
         addresses.into_iter().for_each(|address| self.set_clock_offset(address, 0));
     }
 
+    pub fn has_stepped_clocks(&self) -> bool {
+        !self.clocks.past_offsets.is_empty()
+    }
+
+    /// Returns whether the channel's next parcel can have a deadline that stepped clocks keep the
+    /// leader of `to` from judging.
+    pub fn is_waiting_for_time(&self, from: RegionId, to: RegionId) -> bool {
+        let has_undecidable_deadline = |status: &ReplicaStatus| {
+            let bounds = status.clock.bounds.filter(|_| status.leader == Some(status.replica));
+            let mut deadlines_ms = self.checker.list_next_deadlines_ms(from, to);
+            bounds.is_some_and(|bounds| deadlines_ms.any(|it| it < bounds.latest_ms))
+        };
+        self.has_stepped_clocks()
+            && self.list_replicas(to).any(|it| self.is_true_on(&[it], has_undecidable_deadline))
+    }
+
     fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {
         tracing::info!(%address, offset_ms, "setting a clock");
         let previous_ms = std::mem::replace(&mut self.machines[address].clock_offset_ms, offset_ms);
@@ -119,12 +135,20 @@ impl World {
         if self.clocks.past_offsets.is_empty() {
             return self.wait_for_current_times();
         }
+        self.correct_clocks();
+        // Without other regions to ask, a correction is confirmed only after a whole liveness timeout.
+        let (addresses, end_us) = (self.list_live_addresses(), self.now_us + 30 * SECOND_US);
+        let is_confirmed =
+            |world: &Self| world.is_true_on(&addresses, |it| it.clock.bounds.is_none());
+        self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
+        self.wait_until("a step has aged", |world| is_confirmed(world) || world.now_us >= end_us)?;
+        self.wait_until("every hold that waited for the time is resolved", |world| {
+            world.checker.count_open_holds(|_, _| true) == 0
+        })?;
         if self.scenario.upgrade_plan == UpgradePlan::Partial {
             return Ok(());
         }
-        self.correct_clocks();
-        self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
-        let addresses = self.list_live_addresses();
+        self.wait_until("every time is confirmed", is_confirmed)?;
         self.wait_until("every clock agrees", |world| {
             world.is_true_on(&addresses, |status| {
                 let ClockStatus { skew_ms, region_skew_ms, sampled_region_count, .. } =

@@ -177,4 +177,6 @@ pub struct StatementPage {
     pub open_holds: Vec<AccountEntry>,
     /// The state after this page.
     pub cursor: StatementCursor,
+    /// How often a time reset has reopened the period.
+    pub revision: u16,
 }

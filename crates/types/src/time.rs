@@ -61,12 +61,26 @@ pub enum TimeSource {
     /// The clocks of a majority of the region's voters agree.
     #[default]
     Majority,
-    /// They agree, but are ahead of those of a majority of the regions, whose time is used instead.
+    /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
     /// Too many voters run protocol version 1, which has no clock samples.
     Minority,
     /// No majority agrees, so ledger time is paused.
     None,
+}
+
+/// The Unix times between which the true time lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeBounds {
+    /// The time that a block may have, or 0.
+    pub earliest_ms: u64,
+    /// A deadline from this time on has not passed.
+    pub latest_ms: u64,
+}
+
+impl TimeBounds {
+    /// Contains every ledger time.
+    pub const UNKNOWN: Self = Self { earliest_ms: 0, latest_ms: LedgerTime::MAX_UNIX_MS };
 }
 
 /// What one replica knows about the clocks. A skew is positive if its subject is ahead.
@@ -76,6 +90,10 @@ pub struct ClockStatus {
     pub unix_ms: u64,
     /// The basis of `unix_ms`.
     pub source: TimeSource,
+    /// Present while the time is paused or unconfirmed. An outcome must then hold at both bounds.
+    pub bounds: Option<TimeBounds>,
+    /// What `unix_ms` would be if a step of the clocks needed no confirmation.
+    pub wall_clock_ms: u64,
     /// The replica's clock minus the median of the voters' clocks, if a majority is sampled.
     pub skew_ms: Option<i64>,
     /// That median minus the time of the other regions, if any is sampled.

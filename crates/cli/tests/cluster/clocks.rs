@@ -1,5 +1,7 @@
 //! Wrong wall clocks on real processes, which `clocks/shim.c` steps from outside.
 
+mod unconfirmed;
+
 use std::ops::Deref;
 
 use jiff::{SignedDuration, Timestamp};
@@ -299,11 +301,11 @@ async fn reset_brings_all_times_back_and_the_auditor_accepts_it() {
     let (closed_end, future) = (Timestamp::now(), Timestamp::now() + HOUR);
     REGIONS.iter().for_each(|region| cluster.set_region_offset(region, STEP_SECONDS));
     cluster.wait_for_checkpoint("sg", |it| it.time > future).await;
-    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
     wait_until("the statement closes early", async || {
         cluster.read_statement("sg:1:2", Some(future)).await.summary.is_closed
     })
     .await;
+    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
     let closed_statement = cluster.read_statement("sg:1:2", Some(closed_end)).await;
     cluster.settle_transfer("sg:1:1", "sg:1:2", 7).await;
     run_audit(watch).await;

@@ -36,6 +36,21 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerTimeUnconfirmed",
+        urgency: Urgency::Page,
+        threshold: 0.0,
+        expression: "max by (region) \
+            (zledger_clock_unconfirmed and on (region, replica) zledger_leader == 1) == 1",
+        delay: "30s",
+        summary: "The clocks of {{ $labels.region }} agree on a time that is not confirmed",
+        check: Check::Ledger(|overview, _| {
+            check_leaders(overview, |region, clock| {
+                let text = format!("The clocks of {region} agree on a time that is not confirmed.");
+                clock.is_unconfirmed.then_some(text)
+            })
+        }),
+    },
+    Condition {
         name: "ZledgerRegionClocksSkewed",
         urgency: Urgency::Page,
         threshold: 1.0,

@@ -139,7 +139,7 @@ pub fn list_examples() -> Vec<Example> {
         let clock = json!({
             "time": "1970-01-01T00:20:00Z", "source": "majority", "skew_ms": 500,
             "region_skew_ms": -1000, "sampled_region_count": 1, "ledger_lead_ms": 5000,
-            "checkpoint_lead_ms": 5000,
+            "checkpoint_lead_ms": 5000, "is_unconfirmed": false,
         });
         [("/sg/*/clock", clock), (field, value)]
     };
@@ -147,6 +147,7 @@ pub fn list_examples() -> Vec<Example> {
     for (alert, text, field, value) in [
         ("ZledgerClockSkewed", "0.6 s behind its region's", "/sg/2/clock/skew_ms", json!(-600)),
         ("ZledgerLedgerTimePaused", "time is paused", "/sg/*/clock/source", json!("none")),
+        ("ZledgerTimeUnconfirmed", "not confirmed", "/sg/*/clock/is_unconfirmed", json!(true)),
         ("ZledgerRegionClocksSkewed", "9.0 s ahead", "/sg/*/clock/region_skew_ms", json!(9000)),
         ("ZledgerTimeDiffersFromObserver", "this machine's", "/sg/*/clock/time", expiry()),
         ("ZledgerLedgerTimeAhead", "ledger time", "/sg/*/clock/ledger_lead_ms", json!(6000)),

@@ -43,10 +43,10 @@ impl Renderer {
         page: StatementPage,
         parses_summaries: bool,
     ) -> api::StatementPage {
-        let StatementPage { entries, open_holds, cursor } = page;
+        let StatementPage { entries, open_holds, cursor, revision } = page;
         let totals = render_totals(&cursor);
         api::StatementPage {
-            summary: self.render_summary(&cursor),
+            summary: self.render_summary(&cursor, revision),
             entries: entries
                 .into_iter()
                 .map(|entry| self.render_entry(entry, parses_summaries))
@@ -60,7 +60,7 @@ impl Renderer {
         }
     }
 
-    fn render_summary(&self, cursor: &StatementCursor) -> api::StatementSummary {
+    fn render_summary(&self, cursor: &StatementCursor, revision: u16) -> api::StatementSummary {
         let StatementCursor { query, currency, .. } = cursor;
         api::StatementSummary {
             account: self.render_account_id(query.account),
@@ -69,6 +69,7 @@ impl Renderer {
             to: query.to_ms.map(convert_time),
             direction: query.direction.map(convert_direction),
             is_closed: cursor.is_closed,
+            revision: (revision > 0).then_some(revision),
             opening_balance: currency.format_amount(cursor.opening_balance).into(),
             closing_balance: currency.format_amount(cursor.closing_balance).into(),
         }

@@ -105,6 +105,7 @@ fn render_clock(clock: ClockStatus) -> api::Clock {
             TimeSource::Minority => api::TimeSource::Minority,
             TimeSource::None => api::TimeSource::None,
         },
+        is_unconfirmed: clock.bounds.is_some() && clock.source != TimeSource::None,
         skew_ms: clock.skew_ms,
         region_skew_ms: clock.region_skew_ms,
         sampled_region_count: clock.sampled_region_count,

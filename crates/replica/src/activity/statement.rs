@@ -57,7 +57,8 @@ impl ActivityReader<'_> {
         if cursor.last_height > self.height {
             return Ok(None);
         }
-        let page = StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor };
+        let page =
+            StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor, revision: 0 };
         let mut builder = PageBuilder { page, limit, weight: 0, resolved_counts: None };
         if builder.page.cursor.section == StatementSection::Entries
             && self.read_section(&mut builder, &run_workers)?.is_continue()
@@ -77,6 +78,7 @@ impl ActivityReader<'_> {
         }
         let mut page = builder.page;
         let epochs = self.list_epoch_starts(page.cursor.last_height)?;
+        page.revision = page.cursor.query.to_ms.map_or(0, |it| epochs.count_reopenings(it));
         for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
             entry.time_ms = epochs.get_booking_time_ms(entry.time_ms);
             entry.original_time_ms = entry.original_time_ms.map(|it| it.min(entry.time_ms));
@@ -174,7 +176,7 @@ impl PageBuilder {
     /// Breaks, and changes nothing, if the item belongs to the next page.
     fn add_item(&mut self, entry: AccountEntry) -> ControlFlow<()> {
         let is_full = self.count_items() == self.limit;
-        let StatementPage { entries, open_holds, cursor } = &mut self.page;
+        let StatementPage { entries, open_holds, cursor, .. } = &mut self.page;
         let (direction, (amount, _)) =
             (entry.kind.get_direction().zip(entry.money)).expect("an item changes the balance");
         let is_listed = cursor.query.direction.is_none_or(|filter| filter == direction);

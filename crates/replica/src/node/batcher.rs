@@ -7,11 +7,12 @@
 
 mod holds;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request,
+    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request, Transfer,
 };
 
 use self::holds::{Holds, group_holds};
@@ -74,6 +75,22 @@ struct Unexecuted {
     arrival_times_us: Vec<u64>,
 }
 
+/// The time of a round's blocks.
+#[derive(Default)]
+pub(super) struct RoundTime {
+    /// A time of 0 pauses ledger time.
+    pub time_ms: u64,
+    /// A local transfer with such a deadline is refused. A parcel of holds waits, and so do the
+    /// later ones from its source.
+    pub undecidable_deadlines_ms: Range<u64>,
+}
+
+impl RoundTime {
+    fn is_undecidable(&self, transfer: &Transfer) -> bool {
+        transfer.deadline_ms.is_some_and(|it| self.undecidable_deadlines_ms.contains(&it))
+    }
+}
+
 /// The state of one uninterrupted leadership.
 pub(super) struct Batcher {
     region: RegionId,
@@ -85,9 +102,12 @@ pub(super) struct Batcher {
     holds: Holds,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
-    time_ms: Option<u64>,
+    time: Option<RoundTime>,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
+    /// The deliveries that wait for a deadline to become decidable, in order.
+    deferred_deliveries: Vec<Command>,
+    deferred_sources: BTreeSet<RegionId>,
     unexecuted: VecDeque<Unexecuted>,
     pacer: Pacer,
     seal_timer: SealTimer,
@@ -104,9 +124,11 @@ impl Batcher {
             intake,
             holds: Holds::default(),
             are_submissions_paused: false,
-            time_ms: Some(0),
+            time: Some(RoundTime::default()),
             controls: Queue::new(),
             deliveries: Queue::new(),
+            deferred_deliveries: Vec::new(),
+            deferred_sources: BTreeSet::new(),
             unexecuted: VecDeque::new(),
             pacer: Pacer::new(now.monotonic_us),
             seal_timer: SealTimer::new(),
@@ -149,12 +171,37 @@ impl Batcher {
     }
 
     /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
-    pub fn set_time(&mut self, time_ms: Option<u64>) {
-        self.time_ms = time_ms;
+    pub fn set_time(&mut self, time: Option<RoundTime>) {
+        if let Some(time) = &time
+            && !(time.undecidable_deadlines_ms.is_empty() && self.deferred_deliveries.is_empty())
+        {
+            self.defer_undecidable_deliveries(time);
+        }
+        self.time = time;
+    }
+
+    /// Divides all deliveries between the queue and `deferred_deliveries`.
+    fn defer_undecidable_deliveries(&mut self, time: &RoundTime) {
+        let mut commands = self.deliveries.take(usize::MAX);
+        commands.append(&mut self.deferred_deliveries);
+        let mut deferred_sources = BTreeSet::new();
+        for command in commands {
+            if let Command::DeliverHolds(source, parcel) = &command
+                && (deferred_sources.contains(source)
+                    || parcel.transfers.iter().any(|it| time.is_undecidable(it)))
+            {
+                deferred_sources.insert(*source);
+                self.deferred_deliveries.push(command);
+            } else {
+                let weight = command.get_weight();
+                self.deliveries.push(command, weight);
+            }
+        }
+        self.deferred_sources = deferred_sources;
     }
 
     pub fn has_time(&self) -> bool {
-        self.time_ms.is_some()
+        self.time.is_some()
     }
 
     /// The gateway and the mirror bound how many commands they have outstanding.
@@ -162,6 +209,9 @@ impl Batcher {
         let weight = command.get_weight();
         match command {
             Command::Control(_) => self.controls.push(command, weight),
+            Command::DeliverHolds(source, _) if self.deferred_sources.contains(&source) => {
+                self.deferred_deliveries.push(command);
+            }
             _ => self.deliveries.push(command, weight),
         }
     }
@@ -240,7 +290,7 @@ impl Batcher {
             self.pacer.record_bulk_work();
         }
 
-        let time_ms = self.time_ms.unwrap_or(0);
+        let time_ms = self.time.as_ref().map_or(0, |it| it.time_ms);
         let mut blocks = vec![Block { time_ms, ..Block::default() }; last + 1];
         let mut answers = Vec::with_capacity(small.len() + large.len());
         for (parts, index) in [(small, 0), (large, last)] {
@@ -284,6 +334,9 @@ impl Batcher {
         {
             return Err(SubmitError::StaleLookup);
         }
+        if self.has_undecidable_deadline(&requests) {
+            return Err(SubmitError::UndecidableDeadline);
+        }
         if is_member_command {
             self.member_command_height = height;
         }
@@ -303,6 +356,15 @@ impl Batcher {
             position
         });
         Ok(AssignedPositions { height, positions: positions.collect() })
+    }
+
+    /// Only the destination judges the deadline of a cross-region transfer.
+    fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
+        let Some(time) = &self.time else { return false };
+        requests.iter().any(|request| {
+            matches!(request, Request::Transfer(it)
+                if time.is_undecidable(it) && it.credit_account.region() == self.region)
+        })
     }
 
     /// Returns the weight taken. A delivery may depend on any earlier control command.

@@ -1,26 +1,27 @@
 //! The node's part in keeping time: it samples the voters' clocks, and chooses each block's time.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
     CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, TimeSource,
 };
 
+use super::batcher::RoundTime;
 use super::clock::{CONFIRMATION_TIMEOUT_US, ClockMessage, RETRY_INTERVAL_US, SAMPLE_INTERVAL_US};
 use super::{Node, NodeMessage};
 use crate::Ports;
 
 /// How long transfers wait for the voters' samples before they are ordered at a paused time.
 const SAMPLING_TIMEOUT_US: u64 = 1_000_000;
-/// A new leader asks the other regions before it advances ledger time by more than this.
-const MAX_UNCONFIRMED_ADVANCE_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct ClockState {
     next_request_us: u64,
     /// When a round first found no majority of the voters sampled.
     unsampled_since_us: Option<u64>,
-    pub leadership_start_us: u64,
+    /// Since when, under the current leader, the other regions could have confirmed the clocks.
+    pub confirmation_start_us: Option<u64>,
 }
 
 impl Node {
@@ -32,16 +33,18 @@ impl Node {
         let voters: Vec<_> = membership.get_current().list_voters().collect();
         let versions = self.context.peer_versions.list_members(membership.get_current());
         let has_version_1_voter = voters.iter().any(|it| versions[it] == Some(ProtocolVersion::V1));
-        let is_sampled = {
-            let mut clock = self.context.clock.lock();
-            clock.update(voters.clone(), has_version_1_voter, now);
-            clock.estimate_time(now).skew_ms.is_some()
-        };
+        let can_sample_regions = self.can_sample_regions();
+        self.poll_confirmation(now);
+        let mut clock = self.context.clock.lock();
+        let request =
+            clock.start_round(voters.clone(), has_version_1_voter, can_sample_regions, now);
+        let is_sampled = clock.estimate_time(now).skew_ms.is_some();
+        let is_complete = is_sampled && clock.has_reference();
+        drop(clock);
         self.clock.unsampled_since_us.take_if(|_| is_sampled);
         self.clock.next_request_us =
-            now.monotonic_us + if is_sampled { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
-        let (own_replica, request) =
-            (self.context.replica(), ClockMessage::Request(now.monotonic_ms()));
+            now.monotonic_us + if is_complete { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
+        let own_replica = self.context.replica();
         for voter in voters.into_iter().filter(|&voter| voter != own_replica) {
             self.send_message(voter, NodeMessage::Clock(request.clone()), ports);
         }
@@ -54,35 +57,51 @@ impl Node {
         ports: &impl Ports,
     ) {
         let now = ports.now();
-        match message {
-            ClockMessage::Request(requested_at_ms) => {
-                let reply = self.context.clock.lock().create_replica_reply(requested_at_ms, now);
-                self.send_message(from, NodeMessage::Clock(ClockMessage::Reply(reply)), ports);
-            }
-            ClockMessage::Reply(reply) => {
-                self.context.clock.lock().handle_replica_reply(from, reply, now);
-            }
-        }
+        let mut clock = self.context.clock.lock();
+        let ClockMessage::Request(requested_at_ms) = message else {
+            return clock.handle_replica_reply(from, message, now);
+        };
+        let reply = clock.create_replica_reply(requested_at_ms, now);
+        let reply = match self.context.peer_versions.get_version(from) {
+            Some(version) if version < ProtocolVersion::V3 => ClockMessage::Reply(reply),
+            _ => clock.add_reference(reply, now),
+        };
+        drop(clock);
+        self.send_message(from, NodeMessage::Clock(reply), ports);
     }
 
-    /// Returns the `time_ms` of the next block, or `None` while transfers should wait for samples
-    /// that are on their way. A time of 0 pauses ledger time.
+    /// Returns the `time_ms` of a block that has no transfer, if it has one.
     pub(super) fn choose_block_time(&mut self, now: Now) -> Option<u64> {
+        self.choose_round_time(now).map(|it| it.time_ms)
+    }
+
+    /// Returns the time of the next round, or `None` while transfers should wait for samples that
+    /// are on their way.
+    pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
+        let is_waiting = self.poll_confirmation(now);
         let status = self.context.clock.lock().estimate_time(now);
-        if status.source == TimeSource::None {
-            return (status.skew_ms.is_some() || self.has_sampling_timed_out(now)).then_some(0);
-        }
+        let can_order = match status.source {
+            TimeSource::None => status.skew_ms.is_some() || self.has_sampling_timed_out(now),
+            TimeSource::Minority => true,
+            TimeSource::Majority | TimeSource::OtherRegions => !is_waiting,
+        };
         let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
-        if self.needs_confirmation(&status, executed, now) {
-            return None;
-        }
+        let unix_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
         // A reset to a time in the past would reopen statements that closed correctly.
-        let is_behind = status.region_skew_ms.is_some_and(|it| it < -(CLOCK_TOLERANCE_MS as i64));
+        let is_behind = unix_ms < status.unix_ms
+            || status.region_skew_ms.is_some_and(|it| it < -(CLOCK_TOLERANCE_MS as i64));
         let epoch = match is_behind {
             true => executed.epoch,
             false => self.context.history.get_view().administration.time_epoch,
         };
-        Some(LedgerTime { epoch, unix_ms: status.unix_ms }.pack())
+        let time = if unix_ms == 0 { LedgerTime::default() } else { LedgerTime { epoch, unix_ms } };
+        can_order.then(|| RoundTime {
+            time_ms: time.pack(),
+            undecidable_deadlines_ms: find_undecidable_deadlines(
+                &status,
+                time.max(executed).unix_ms,
+            ),
+        })
     }
 
     fn has_sampling_timed_out(&mut self, now: Now) -> bool {
@@ -90,12 +109,51 @@ impl Node {
         now.monotonic_us >= since_us + SAMPLING_TIMEOUT_US
     }
 
-    /// After a restart of the whole region, a long outage looks like clocks that came up wrong.
-    fn needs_confirmation(&self, status: &ClockStatus, executed: LedgerTime, now: Now) -> bool {
-        executed.unix_ms > 0
-            && status.unix_ms > executed.unix_ms + MAX_UNCONFIRMED_ADVANCE_MS
-            && now.monotonic_us < self.clock.leadership_start_us + CONFIRMATION_TIMEOUT_US
+    fn can_sample_regions(&self) -> bool {
+        self.context.genesis.regions().len() > 1
             && self.context.history.get_view().administration.protocol_version > ProtocolVersion::V1
-            && self.context.clock.lock().can_be_outvoted(status.unix_ms, now)
     }
+
+    /// After a restart of the whole region, a long outage looks like clocks that came up wrong.
+    /// Accepts them once the wait for the other regions is over, and returns whether it continues.
+    fn poll_confirmation(&mut self, now: Now) -> bool {
+        if self.context.clock.lock().has_reference() {
+            return false;
+        }
+        let Some(timeout_us) = self.get_confirmation_timeout_us() else { return true };
+        let start_us = *self.clock.confirmation_start_us.get_or_insert(now.monotonic_us);
+        let is_waiting = now.monotonic_us < start_us + timeout_us;
+        if !is_waiting {
+            self.context.clock.lock().accept_clocks(now);
+        }
+        is_waiting
+    }
+
+    /// Returns `None` if this replica may not end the wait for the other regions yet.
+    fn get_confirmation_timeout_us(&self) -> Option<u64> {
+        let context = &self.context;
+        let is_new_chain = context.executed_time_ms.load(Ordering::Relaxed) == 0
+            && context.cluster_id.get_creation_time_ms().is_none();
+        let can_be_confirmed = match &self.leader_state {
+            Some(_) if is_new_chain || context.genesis.regions().len() == 1 => false,
+            Some((it, _)) if context.history.get_height() < it.start_height => return None,
+            Some(_) => self.can_sample_regions(),
+            // A follower gets the reference from its leader, unless that runs an earlier release.
+            None => match context.peer_versions.get_version(self.epoch.1?)? {
+                ProtocolVersion::V1 => false,
+                ProtocolVersion::V2 => context.genesis.regions().len() > 1,
+                _ => return None,
+            },
+        };
+        let timeout_us = CONFIRMATION_TIMEOUT_US.max(context.settings.unproven_wait_ms * 1000);
+        Some(if can_be_confirmed { timeout_us } else { 0 })
+    }
+}
+
+/// Returns the deadlines that a block at the Unix time `ledger_ms` could judge wrongly.
+fn find_undecidable_deadlines(status: &ClockStatus, ledger_ms: u64) -> Range<u64> {
+    let earliest_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
+    let is_ledger_ahead = earliest_ms > 0 && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
+    let start_ms = if is_ledger_ahead { earliest_ms } else { ledger_ms };
+    start_ms..status.bounds.map_or(0, |it| it.latest_ms).max(ledger_ms)
 }

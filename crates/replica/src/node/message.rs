@@ -92,6 +92,8 @@ pub enum SubmitError {
     Unknown,
     /// The bank has reached one of its limits.
     Limited(LimitRefusal),
+    /// The leader cannot tell whether the deadline of a local transfer has passed.
+    UndecidableDeadline,
 }
 
 /// A message between the nodes of one region.
@@ -143,6 +145,8 @@ impl NodeMessage {
                 ProtocolVersion::find_highest(versions).max(ProtocolVersion::V3)
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
+            Self::Answer(_, Err(SubmitError::UndecidableDeadline))
+            | Self::Clock(ClockMessage::ReferenceReply(_)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)

@@ -157,11 +157,15 @@ impl Node {
     }
 
     fn send_answer(&mut self, ((replica, submission_id), answer): Answer, ports: &impl Ports) {
-        let is_limited = matches!(answer, Err(SubmitError::Limited(_)));
+        let fallback = match answer {
+            Err(SubmitError::Limited(_)) => Some(SubmitError::Overloaded),
+            Err(SubmitError::UndecidableDeadline) => Some(SubmitError::StaleLookup),
+            _ => None,
+        };
         self.send_message(replica, NodeMessage::Answer(submission_id, answer), ports);
-        // A replica of protocol version 1 gets only this second answer, and any other ignores it.
-        if is_limited {
-            self.send_answer(((replica, submission_id), Err(SubmitError::Overloaded)), ports);
+        // A replica whose version lacks `answer` gets only this one, and any other ignores it.
+        if let Some(error) = fallback {
+            self.send_answer(((replica, submission_id), Err(error)), ports);
         }
     }
 
@@ -190,7 +194,7 @@ impl Node {
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
-        self.clock.leadership_start_us = ports.now().monotonic_us;
+        self.clock.confirmation_start_us = None;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {

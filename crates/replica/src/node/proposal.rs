@@ -55,8 +55,8 @@ impl Node {
             return None;
         }
         if !batcher.has_time() || batcher.get_due_time_us() <= now.monotonic_us {
-            let time_ms = self.choose_block_time(now);
-            self.leader_state.as_mut()?.1.set_time(time_ms);
+            let time = self.choose_round_time(now);
+            self.leader_state.as_mut()?.1.set_time(time);
         }
         let (_, batcher) = self.leader_state.as_mut()?;
         let due_time_us = batcher.get_due_time_us();

@@ -29,6 +29,11 @@ impl<P: Ports> Service<P> {
         self.context.read_time(self.ports.now()).unix_ms
     }
 
+    /// Returns the time of a majority's clocks, confirmed or not.
+    pub fn get_wall_clock_ms(&self) -> u64 {
+        self.context.clock.lock().estimate_time(self.ports.now()).wall_clock_ms
+    }
+
     /// Returns how long a request waits for a leader and a majority.
     pub fn get_request_timeout(&self) -> Duration {
         Duration::from_micros(self.context.settings.get_request_timeout_us())

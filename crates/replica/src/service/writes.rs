@@ -156,6 +156,16 @@ impl<P: Ports> Service<P> {
                     limit_refusal = Some(refusal);
                     self.read_state(deadline_us, |_| ()).await?;
                 }
+                Err(SubmitError::UndecidableDeadline) => {
+                    if std::mem::replace(&mut is_lookup_current, true) {
+                        return Err(ServiceError::Unavailable(
+                            "the region's time is paused or unconfirmed, so it cannot tell whether \
+                             a transfer's deadline has passed"
+                                .to_owned(),
+                        ));
+                    }
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {

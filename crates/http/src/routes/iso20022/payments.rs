@@ -9,8 +9,8 @@ use zledger_iso20022::{
 };
 use zledger_types::{
     Acknowledgement, BankId, ClockStatus, CredentialId, Precondition, Principal, Receipt,
-    RegionSettings, Request, RequestResult, ServiceError, TimeSource, Transfer, TransferId,
-    TransferRecord, get_unix_ms,
+    RegionSettings, Request, RequestResult, ServiceError, TimeBounds, TimeSource, Transfer,
+    TransferId, TransferRecord, get_unix_ms,
 };
 
 use super::Answer;
@@ -139,14 +139,15 @@ async fn route_payments<B: Backend>(
 
 /// Returns the region's Unix time, and a second one that the result of a payment must agree with.
 async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
-    let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
-    let ledger_time_ms = match source {
-        TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
-        TimeSource::Minority | TimeSource::None => {
-            get_unix_ms(backend.read_certified_head().await?.head.time_ms)
-        }
+    let ClockStatus { unix_ms, source, ledger_lead_ms, bounds, .. } = backend.get_status().clock;
+    if bounds.is_none() && matches!(source, TimeSource::Majority | TimeSource::OtherRegions) {
+        return Ok([unix_ms, unix_ms + ledger_lead_ms]);
+    }
+    let ledger_time_ms = get_unix_ms(backend.read_certified_head().await?.head.time_ms);
+    let Some(TimeBounds { earliest_ms, latest_ms }) = bounds else {
+        return Ok([unix_ms, ledger_time_ms]);
     };
-    Ok([unix_ms, ledger_time_ms])
+    Ok([if earliest_ms == 0 { ledger_time_ms } else { earliest_ms }, latest_ms.max(ledger_time_ms)])
 }
 
 fn list_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction> {

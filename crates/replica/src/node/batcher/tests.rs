@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zledger_types::{
     AccountId, AdminAction, AdminRequest, Alarm, AlarmKind, Amount, BankId, CredentialId,
-    MemberChange, Transfer, TransferId,
+    HoldParcel, MemberChange, Transfer, TransferId,
 };
 
 use super::*;
@@ -140,4 +140,34 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
         let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "submission {number}");
     }
+}
+
+#[test]
+fn undecidable_deadline_defers_only_the_holds_from_its_source() {
+    let create_delivery = |source, first_sequence, deadline_ms| {
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([0; 16]),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: None,
+            deadline_ms,
+        };
+        let parcel = HoldParcel { first_sequence, transfers: vec![transfer], ..Default::default() };
+        Command::DeliverHolds(RegionId(source), parcel)
+    };
+    let deferred = [(0, Some(10)), (1, None), (2, None)].map(|it| create_delivery(1, it.0, it.1));
+    let other = create_delivery(2, 0, Some(20));
+    let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
+    batcher.advance(now, LAST_HEIGHT);
+    [&deferred[0], &deferred[1], &other]
+        .into_iter()
+        .for_each(|it| batcher.push_command(it.clone()));
+    batcher.set_time(Some(RoundTime { time_ms: 0, undecidable_deadlines_ms: 10..20 }));
+    batcher.push_command(deferred[2].clone());
+    assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);
+    batcher.set_time(Some(RoundTime::default()));
+    assert_eq!(batcher.build_round(LAST_HEIGHT + 2, now).0[0].commands, deferred);
 }

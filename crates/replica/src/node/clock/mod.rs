@@ -2,9 +2,11 @@
 //!
 //! Every replica samples the clocks of the region's voters once a second, and the leaders sample
 //! the other regions' times. The region's time is the voters' median, unless a majority of the
-//! regions agrees on an earlier one. See `journal/ledger-time.md`.
+//! regions agrees on an earlier one, or it lacks [`confirmation`]. See `journal/ledger-time.md`.
 
+mod confirmation;
 mod region_sampler;
+mod rounds;
 mod sample;
 mod step_filter;
 #[cfg(test)]
@@ -16,22 +18,19 @@ use serde::{Deserialize, Serialize};
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
 
 pub(crate) use self::region_sampler::RegionSampler;
+use self::rounds::Rounds;
 use self::sample::{Reading, Sample, find_median, has_agreement};
 use self::step_filter::StepFilter;
 
 pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 /// Replaces [`SAMPLE_INTERVAL_US`] while samples are missing.
 pub(crate) const RETRY_INTERVAL_US: u64 = 100_000;
-/// How long a new leader may wait for the time of the other regions.
+/// The least time for which a leader without a reference waits for the other regions.
 pub(crate) const CONFIRMATION_TIMEOUT_US: u64 = 5_000_000;
-/// A voter's sample outlasts a few lost replies.
-const MAX_VOTER_AGE_MS: u64 = 5000;
 /// A region's sample outlasts a change of leader at both ends, and a short outage.
 const MAX_REGION_AGE_MS: u64 = 60_000;
 /// The replica's own clock is used while it is this close to the median, which is less precise.
 const MAX_OWN_SKEW_MS: u64 = 100;
-
-const TOLERANCE_MS: i64 = CLOCK_TOLERANCE_MS as i64;
 
 /// One step of taking a sample, between two replicas or two regions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +39,13 @@ pub enum ClockMessage {
     Request(u64),
     /// Answers a request at once.
     Reply(ClockReply),
+    /// From protocol version 3 on, the reply of a replica that has a reference time.
+    ReferenceReply(ReferenceReply),
 }
+
+/// See [`ClockMessage::ReferenceReply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReferenceReply(ClockReply, Reading);
 
 /// See [`ClockMessage::Reply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +64,12 @@ pub(crate) struct RegionClock {
     voters: Vec<u8>,
     /// Whether a voter runs a release that answers no request.
     has_version_1_voter: bool,
-    replicas: BTreeMap<u8, Sample>,
+    /// Whether there are other regions, and the protocol version lets them compare their times.
+    can_sample_regions: bool,
+    rounds: Rounds,
+    reference: Option<Sample>,
+    voter_references: BTreeMap<u8, Sample>,
+    step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
     own_clock: StepFilter,
 }
@@ -71,16 +81,38 @@ impl RegionClock {
             replica,
             voters,
             has_version_1_voter: false,
-            replicas: BTreeMap::new(),
+            can_sample_regions: region_count > 1,
+            rounds: Rounds::default(),
+            reference: None,
+            voter_references: BTreeMap::new(),
+            step: None,
             regions: BTreeMap::new(),
             own_clock: StepFilter::new(now),
         }
     }
 
-    /// Call it at least once in each [`SAMPLE_INTERVAL_US`].
-    pub fn update(&mut self, voters: Vec<u8>, has_version_1_voter: bool, now: Now) {
+    /// Returns the request for the other voters. Call it at least once in each [`SAMPLE_INTERVAL_US`].
+    pub fn start_round(
+        &mut self,
+        voters: Vec<u8>,
+        has_version_1_voter: bool,
+        can_sample_regions: bool,
+        now: Now,
+    ) -> ClockMessage {
         (self.voters, self.has_version_1_voter) = (voters, has_version_1_voter);
+        self.can_sample_regions = can_sample_regions;
         self.own_clock.observe(now);
+        self.rounds.start_round(self.replica, now);
+        self.update_reference(now);
+        ClockMessage::Request(now.monotonic_ms())
+    }
+
+    /// Adds this replica's reference to `reply`, if it has one.
+    pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
+        match self.reference.map(|it| it.get_reading(now.monotonic_ms())) {
+            Some(reference) => ClockMessage::ReferenceReply(ReferenceReply(reply, reference)),
+            None => ClockMessage::Reply(reply),
+        }
     }
 
     /// Answers another replica of the region.
@@ -101,34 +133,39 @@ impl RegionClock {
         has_agreement(&readings, majority).then_some(reply)
     }
 
-    pub fn handle_replica_reply(&mut self, from: u8, reply: ClockReply, now: Now) {
-        let requested_at_ms = reply.requested_at_ms;
-        record_sample(&mut self.replicas, from, (reply.reading, 0), requested_at_ms, now);
-        for (region, reading, age_ms) in reply.regions {
+    pub fn handle_replica_reply(&mut self, from: u8, message: ClockMessage, now: Now) {
+        let (ClockReply { requested_at_ms, reading, regions }, reference) = match message {
+            ClockMessage::Request(_) => return,
+            ClockMessage::Reply(reply) => (reply, None),
+            ClockMessage::ReferenceReply(ReferenceReply(reply, reference)) => {
+                (reply, Some(reference))
+            }
+        };
+        if !self.rounds.record_reading(from, reading, requested_at_ms, now) {
+            return;
+        }
+        if let Some(reference) = reference {
+            record_sample(&mut self.voter_references, from, (reference, 0), requested_at_ms, now);
+        }
+        for (region, reading, age_ms) in regions {
             record_sample(&mut self.regions, region, (reading, age_ms), requested_at_ms, now);
         }
+        self.update_reference(now);
     }
 
     pub fn handle_region_reply(&mut self, from: RegionId, reply: ClockReply, now: Now) {
         record_sample(&mut self.regions, from, (reply.reading, 0), reply.requested_at_ms, now);
+        self.update_reference(now);
     }
 
     /// Returns the region's time. The leads of the ledger and the checkpoint are left at 0.
     pub fn estimate_time(&self, now: Now) -> ClockStatus {
-        let (mut readings, majority) = (self.read_voters(now), self.get_majority());
-        let median = find_median(&mut readings, majority);
-        let skew_ms = median.map(|it| Reading::from_exact(now.unix_ms).measure_skew_ms(it));
-        let sampled_region_count = self.list_region_samples(now).count() as u8;
-        let status = ClockStatus { skew_ms, sampled_region_count, ..ClockStatus::default() };
-        match median {
-            Some(median) if has_agreement(&readings, majority) => {
-                let unix_ms = select_time(median, now.unix_ms);
-                self.compare_with_regions(median, ClockStatus { unix_ms, ..status }, now)
-            }
-            _ => {
-                let source =
-                    if self.has_version_1_voter { TimeSource::Minority } else { TimeSource::None };
-                ClockStatus { unix_ms: self.estimate_without_majority(now), source, ..status }
+        match self.read_clocks(now) {
+            (status, Some(agreed)) => self.confirm_status(status, agreed, now),
+            (status, None) if status.source == TimeSource::Minority => status,
+            (status, None) => {
+                let bounds = Some(self.find_paused_bounds(&mut self.read_voters(now), now));
+                ClockStatus { bounds, ..status }
             }
         }
     }
@@ -137,53 +174,65 @@ impl RegionClock {
         self.list_region_samples(now).count() + 1 >= self.region_count
     }
 
-    /// Returns whether the regions that are not sampled could still overrule `unix_ms`.
-    pub fn can_be_outvoted(&self, unix_ms: u64, now: Now) -> bool {
-        let is_supporter =
-            |it: &&Reading| Reading::from_exact(unix_ms).measure_skew_ms(**it) <= TOLERANCE_MS;
-        let supporter_count = 1 + self.read_regions(now).iter().filter(is_supporter).count();
-        2 * supporter_count < self.region_count && !self.has_sampled_all_regions(now)
+    /// Returns what the wall clocks alone say, and the time on which they agree, if any.
+    fn read_clocks(&self, now: Now) -> (ClockStatus, Option<Reading>) {
+        let (mut readings, majority) = (self.read_voters(now), self.get_majority());
+        let median = find_median(&mut readings, majority);
+        let skew_ms = median.map(|it| Reading::from_exact(now.unix_ms).measure_skew_ms(it));
+        let median = median.filter(|_| has_agreement(&readings, majority));
+        let (unix_ms, source, agreed) = match median {
+            Some(median) => match self.find_global_time(median, now) {
+                Some(global) if median.is_ahead_of(global) => {
+                    (global.earliest_ms, TimeSource::OtherRegions, Some(global))
+                }
+                _ => (select_time(median, now.unix_ms), TimeSource::Majority, Some(median)),
+            },
+            None => {
+                let source =
+                    if self.has_version_1_voter { TimeSource::Minority } else { TimeSource::None };
+                (self.estimate_without_majority(now), source, None)
+            }
+        };
+        let status = ClockStatus {
+            unix_ms,
+            wall_clock_ms: unix_ms,
+            source,
+            skew_ms,
+            region_skew_ms: median.and_then(|it| self.measure_region_skew_ms(it, now)),
+            sampled_region_count: self.list_region_samples(now).count() as u8,
+            ..ClockStatus::default()
+        };
+        (status, agreed)
     }
 
-    fn compare_with_regions(&self, median: Reading, status: ClockStatus, now: Now) -> ClockStatus {
-        let mut readings = self.read_regions(now);
-        // More than half of the other regions differ by at least this much.
+    /// More than half of the other regions differ from `median` by at least the result.
+    fn measure_region_skew_ms(&self, median: Reading, now: Now) -> Option<i64> {
+        let readings = self.read_regions(now);
         let mut skews_ms: Vec<_> = readings.iter().map(|it| median.measure_skew_ms(*it)).collect();
         skews_ms.sort_unstable_by_key(|skew_ms| std::cmp::Reverse(skew_ms.unsigned_abs()));
-        let region_skew_ms = skews_ms.get(skews_ms.len() / 2).copied();
-        let status = ClockStatus { region_skew_ms, ..status };
+        skews_ms.get(skews_ms.len() / 2).copied()
+    }
 
+    /// Returns the time on which a majority of the regions agrees. This region's is `median`.
+    fn find_global_time(&self, median: Reading, now: Now) -> Option<Reading> {
+        let (mut readings, majority) = (self.read_regions(now), self.region_count / 2 + 1);
         readings.push(median);
-        let majority = self.region_count / 2 + 1;
-        match find_median(&mut readings, majority) {
-            Some(global)
-                if has_agreement(&readings, majority)
-                    && median.measure_skew_ms(global) > TOLERANCE_MS =>
-            {
-                let (unix_ms, source) = (global.earliest_ms, TimeSource::OtherRegions);
-                ClockStatus { unix_ms, source, ..status }
-            }
-            _ => status,
-        }
+        find_median(&mut readings, majority).filter(|_| has_agreement(&readings, majority))
     }
 
     /// Returns the median of the sampled voters, with the replica's own clock free of recent steps.
     fn estimate_without_majority(&self, now: Now) -> u64 {
-        let now = Now { unix_ms: self.own_clock.get_unix_ms(now), ..now };
-        let mut readings = self.read_voters(now);
+        let own_ms = self.own_clock.get_unix_ms(now);
+        let replies = self.rounds.read_voters(&self.voters, now).into_iter();
+        let mut readings: Vec<_> = replies
+            .map(|(voter, it)| if voter == self.replica { Reading::from_exact(own_ms) } else { it })
+            .collect();
         let majority = readings.len() / 2 + 1;
-        find_median(&mut readings, majority).map_or(now.unix_ms, |it| select_time(it, now.unix_ms))
+        find_median(&mut readings, majority).map_or(own_ms, |it| select_time(it, own_ms))
     }
 
     fn read_voters(&self, now: Now) -> Vec<Reading> {
-        let monotonic_ms = now.monotonic_ms();
-        let read_voter = |voter: &u8| match self.replicas.get(voter) {
-            _ if *voter == self.replica => Some(Reading::from_exact(now.unix_ms)),
-            sample => sample
-                .filter(|sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
-                .map(|sample| sample.get_reading(monotonic_ms)),
-        };
-        self.voters.iter().filter_map(read_voter).collect()
+        self.rounds.read_voters(&self.voters, now).into_iter().map(|(_, it)| it).collect()
     }
 
     fn read_regions(&self, now: Now) -> Vec<Reading> {

@@ -23,6 +23,22 @@ impl Reading {
         let subtract = |a: u64, b: u64| i64::try_from(a.saturating_sub(b)).unwrap_or(i64::MAX);
         subtract(self.earliest_ms, other.latest_ms) - subtract(other.earliest_ms, self.latest_ms)
     }
+
+    /// Returns whether the two clocks can be within the tolerance of each other.
+    pub fn is_near(self, other: Self) -> bool {
+        !self.is_ahead_of(other) && !other.is_ahead_of(self)
+    }
+
+    /// Returns whether this clock is ahead of `other` by more than the tolerance.
+    pub fn is_ahead_of(self, other: Self) -> bool {
+        self.earliest_ms.saturating_sub(other.latest_ms) > CLOCK_TOLERANCE_MS
+    }
+
+    /// Moves both bounds into those of `other`. A slow sample thus does not widen a precise one.
+    pub fn clamp_to(self, other: Self) -> Self {
+        let clamp = |time_ms: u64| time_ms.min(other.latest_ms).max(other.earliest_ms);
+        Self { earliest_ms: clamp(self.earliest_ms), latest_ms: clamp(self.latest_ms) }
+    }
 }
 
 /// A reading that advances with the local monotonic clock, so that no step of the local wall clock

@@ -3,7 +3,7 @@
 use zledger_types::{CLOCK_TOLERANCE_MS, Now};
 
 /// A step of the wall clock is believed once it has lasted this long.
-const STEP_DELAY_MS: u64 = 60_000;
+pub(super) const STEP_DELAY_MS: u64 = 60_000;
 
 /// Follows the monotonic clock in place of a wall clock that has recently stepped.
 pub(super) struct StepFilter {

@@ -1,5 +1,8 @@
 //! One replica's estimate, from replies that other `RegionClock`s create.
 
+use zledger_types::TimeBounds;
+
+use super::rounds::MAX_VOTER_AGE_MS;
 use super::*;
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -15,21 +18,49 @@ fn create_clock(voter_count: u8) -> RegionClock {
     RegionClock::new(3, 0, (0..voter_count).collect(), create_now(0, 0))
 }
 
-/// Samples replicas 1 and up, whose clocks have `offsets_ms`, over an instant network.
+/// Returns a clock whose correct time the other regions confirmed at 200 ms.
+fn create_confirmed_clock(voter_count: u8) -> RegionClock {
+    let mut clock = create_clock(voter_count);
+    sample_voters(&mut clock, 0, &vec![0; voter_count.into()]);
+    sample_regions(&mut clock, 0, &[0, 0]);
+    assert!(clock.has_reference());
+    clock
+}
+
+/// Delivers the reply of `replica` to the request of `requested_at_ms`, which it creates at `now`.
+fn send_reply(clock: &mut RegionClock, replica: u8, requested_at_ms: u64, now: Now, delay_ms: u64) {
+    let reply = ClockMessage::Reply(create_clock(1).create_replica_reply(requested_at_ms, now));
+    clock.handle_replica_reply(replica, reply, create_now(now.monotonic_ms() + delay_ms, 0));
+}
+
+/// Samples replicas 0 and up, whose clocks have `offsets_ms`, over an instant network.
 fn sample_voters(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) {
-    for (replica, &offset_ms) in (1..).zip(offsets_ms) {
-        let reply =
-            create_clock(1).create_replica_reply(elapsed_ms, create_now(elapsed_ms, offset_ms));
-        clock.handle_replica_reply(replica, reply, create_now(elapsed_ms, 0));
+    let (voters, can_sample_regions) = (clock.voters.clone(), clock.region_count > 1);
+    clock.start_round(voters, false, can_sample_regions, create_now(elapsed_ms, offsets_ms[0]));
+    for (replica, &offset_ms) in (1..).zip(&offsets_ms[1..]) {
+        send_reply(clock, replica, elapsed_ms, create_now(elapsed_ms, offset_ms), 0);
     }
 }
 
-/// Samples regions 1 and up, with a round trip of 200 ms that ends at 200 ms.
-fn sample_regions(clock: &mut RegionClock, offsets_ms: &[i64]) {
+/// Samples regions 1 and up, with a round trip of 200 ms from `elapsed_ms` on.
+fn sample_regions(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) {
     for (region, &offset_ms) in (1..).zip(offsets_ms) {
-        let reply = create_clock(1).create_region_reply(0, create_now(100, offset_ms)).unwrap();
-        clock.handle_region_reply(RegionId(region), reply, create_now(200, 0));
+        let mut other = create_clock(1);
+        sample_voters(&mut other, elapsed_ms, &[offset_ms]);
+        let reply = other.create_region_reply(elapsed_ms, create_now(elapsed_ms + 100, offset_ms));
+        clock.handle_region_reply(
+            RegionId(region),
+            reply.unwrap(),
+            create_now(elapsed_ms + 200, 0),
+        );
     }
+}
+
+/// Returns how far each bound is ahead of the true time.
+fn measure_bounds(clock: &RegionClock, elapsed_ms: u64) -> Option<[i64; 2]> {
+    let now = create_now(elapsed_ms, 0);
+    let TimeBounds { earliest_ms, latest_ms } = clock.estimate_time(now).bounds?;
+    Some([earliest_ms, latest_ms].map(|it| it as i64 - now.unix_ms as i64))
 }
 
 /// Returns the source, and how far the estimate is ahead of the true time.
@@ -42,7 +73,7 @@ fn measure_error(clock: &RegionClock, elapsed_ms: u64, own_offset_ms: i64) -> (T
 fn wrong_minority_has_no_effect_and_shows_as_skew() {
     for offset_ms in [HOUR_MS, -HOUR_MS, 2000, -2000] {
         let mut clock = create_clock(7);
-        sample_voters(&mut clock, 0, &[offset_ms, offset_ms, 0, 0, 0, 0]);
+        sample_voters(&mut clock, 0, &[offset_ms, offset_ms, offset_ms, 0, 0, 0, 0]);
         assert_eq!(measure_error(&clock, 900, offset_ms), (TimeSource::Majority, 0));
         assert_eq!(clock.estimate_time(create_now(900, offset_ms)).skew_ms, Some(offset_ms));
     }
@@ -51,10 +82,10 @@ fn wrong_minority_has_no_effect_and_shows_as_skew() {
 #[test]
 fn disagreement_and_old_samples_leave_no_source() {
     let mut clock = create_clock(7);
-    sample_voters(&mut clock, 0, &[0, 0, HOUR_MS, HOUR_MS, HOUR_MS, -HOUR_MS]);
+    sample_voters(&mut clock, 0, &[0, 0, 0, HOUR_MS, HOUR_MS, HOUR_MS, -HOUR_MS]);
     assert_eq!(measure_error(&clock, 0, 0).0, TimeSource::None);
     assert!(clock.create_region_reply(0, create_now(0, 0)).is_none());
-    sample_voters(&mut clock, 1000, &[0, 0, 900]);
+    sample_voters(&mut clock, 1000, &[0, 0, 0, 900]);
     assert_eq!(measure_error(&clock, 1000, 0), (TimeSource::Majority, 0));
     assert_eq!(measure_error(&clock, 1001 + MAX_VOTER_AGE_MS, 0).0, TimeSource::None);
 }
@@ -62,10 +93,8 @@ fn disagreement_and_old_samples_leave_no_source() {
 #[test]
 fn slow_reply_is_no_skew_and_supports_no_later_time() {
     let mut clock = create_clock(3);
-    for replica in 1..3 {
-        let reply = create_clock(1).create_replica_reply(0, create_now(0, 0));
-        clock.handle_replica_reply(replica, reply, create_now(3000, 0));
-    }
+    sample_voters(&mut clock, 0, &[0]);
+    (1..3).for_each(|replica| send_reply(&mut clock, replica, 0, create_now(0, 0), 3000));
     assert_eq!(clock.estimate_time(create_now(3000, 0)).skew_ms, Some(0));
     for own_offset_ms in [0, HOUR_MS] {
         assert_eq!(measure_error(&clock, 3000, own_offset_ms), (TimeSource::Majority, -3000));
@@ -75,30 +104,35 @@ fn slow_reply_is_no_skew_and_supports_no_later_time() {
 #[test]
 fn reordered_reply_does_not_replace_a_newer_sample() {
     let mut clock = create_clock(2);
-    sample_voters(&mut clock, 1000, &[0]);
-    let reply = create_clock(1).create_replica_reply(0, create_now(0, HOUR_MS));
-    clock.handle_replica_reply(1, reply, create_now(1100, 0));
+    sample_voters(&mut clock, 0, &[HOUR_MS]);
+    sample_voters(&mut clock, 1000, &[0, 0]);
+    send_reply(&mut clock, 1, 0, create_now(0, HOUR_MS), 1100);
     assert_eq!(measure_error(&clock, 1100, 0), (TimeSource::Majority, 0));
 }
 
 #[test]
 fn majority_of_regions_outvotes_only_a_region_that_is_ahead() {
-    let mut clock = create_clock(1);
-    sample_regions(&mut clock, &[0, 0]);
-    assert_eq!(measure_error(&clock, 500, HOUR_MS), (TimeSource::OtherRegions, -100));
-    assert_eq!(measure_error(&clock, 500, -HOUR_MS), (TimeSource::Majority, -HOUR_MS));
-    let get_skew_ms = |offset_ms| clock.estimate_time(create_now(500, offset_ms)).region_skew_ms;
-    assert_eq!(
-        [HOUR_MS, 0, -HOUR_MS].map(get_skew_ms),
-        [HOUR_MS - 100, 0, 100 - HOUR_MS].map(Some)
-    );
+    for (offset_ms, expected, skew_ms) in [
+        (HOUR_MS, (TimeSource::OtherRegions, -100), HOUR_MS - 100),
+        (0, (TimeSource::Majority, 0), 0),
+        (-HOUR_MS, (TimeSource::Majority, -HOUR_MS), 100 - HOUR_MS),
+    ] {
+        let mut clock = create_clock(1);
+        sample_voters(&mut clock, 0, &[offset_ms]);
+        assert_eq!(clock.estimate_time(create_now(0, offset_ms)).bounds, Some(TimeBounds::UNKNOWN));
+        sample_regions(&mut clock, 0, &[0, 0]);
+        assert_eq!(measure_error(&clock, 500, offset_ms), expected);
+        assert_eq!(clock.estimate_time(create_now(500, offset_ms)).region_skew_ms, Some(skew_ms));
+        assert_eq!(measure_bounds(&clock, 500), (offset_ms < 0).then_some([offset_ms, 100]));
+    }
 }
 
 #[test]
 fn one_wrong_region_neither_moves_nor_alerts_another() {
     for offset_ms in [HOUR_MS, -HOUR_MS] {
         let mut clock = create_clock(1);
-        sample_regions(&mut clock, &[offset_ms, 0]);
+        sample_voters(&mut clock, 0, &[0]);
+        sample_regions(&mut clock, 0, &[offset_ms, 0]);
         assert_eq!(measure_error(&clock, 500, 0), (TimeSource::Majority, 0));
         assert_eq!(clock.estimate_time(create_now(500, 0)).region_skew_ms, Some(0));
     }
@@ -106,14 +140,87 @@ fn one_wrong_region_neither_moves_nor_alerts_another() {
 
 #[test]
 fn follower_gets_the_samples_of_other_regions_with_their_age() {
-    let (mut leader, mut follower) = (create_clock(1), create_clock(1));
-    sample_regions(&mut leader, &[0, 0]);
+    let (leader, mut follower) = (create_confirmed_clock(1), create_clock(1));
     let now = create_now(30_000, HOUR_MS);
-    assert!(follower.can_be_outvoted(now.unix_ms, now));
-    follower.handle_replica_reply(1, leader.create_replica_reply(30_000, now), now);
-    assert!(!follower.can_be_outvoted(create_now(30_000, 0).unix_ms, now));
-    assert_eq!(measure_error(&follower, MAX_REGION_AGE_MS, HOUR_MS).0, TimeSource::OtherRegions);
-    assert_eq!(measure_error(&follower, MAX_REGION_AGE_MS + 1, HOUR_MS).0, TimeSource::Majority);
+    sample_voters(&mut follower, 30_000, &[HOUR_MS]);
+    follower.handle_replica_reply(
+        1,
+        ClockMessage::Reply(leader.create_replica_reply(30_000, now)),
+        now,
+    );
+    for (elapsed_ms, source) in [
+        (MAX_REGION_AGE_MS, TimeSource::OtherRegions),
+        (MAX_REGION_AGE_MS + 1, TimeSource::Majority),
+    ] {
+        sample_voters(&mut follower, elapsed_ms, &[HOUR_MS]);
+        assert_eq!(measure_error(&follower, elapsed_ms, HOUR_MS), (source, -100));
+    }
+}
+
+#[test]
+fn successive_minorities_are_no_majority() {
+    let mut clock = create_clock(7);
+    sample_voters(&mut clock, 0, &[0, HOUR_MS, HOUR_MS, HOUR_MS, 0, 0, 0]);
+    assert_eq!(measure_error(&clock, 500, HOUR_MS), (TimeSource::Majority, 0));
+    sample_voters(&mut clock, 1000, &[HOUR_MS]);
+    assert_eq!(measure_error(&clock, 1000, HOUR_MS), (TimeSource::Majority, 0));
+}
+
+#[test]
+fn step_needs_a_majority_of_regions_that_were_sampled_after_it() {
+    for offset_ms in [HOUR_MS, -HOUR_MS] {
+        let mut clock = create_confirmed_clock(3);
+        sample_regions(&mut clock, 100_000, &[offset_ms]);
+        for elapsed_ms in [101_000, 102_000, 500_000] {
+            sample_voters(&mut clock, elapsed_ms, &[offset_ms; 3]);
+            assert_eq!(measure_error(&clock, elapsed_ms, offset_ms).1, offset_ms.min(0));
+            assert_eq!(
+                measure_bounds(&clock, elapsed_ms),
+                Some([offset_ms.min(0), offset_ms.max(0)])
+            );
+        }
+        sample_regions(&mut clock, 501_000, &[offset_ms]);
+        assert_eq!(measure_error(&clock, 501_200, offset_ms), (TimeSource::Majority, offset_ms));
+        assert_eq!(measure_bounds(&clock, 501_200), None);
+    }
+}
+
+#[test]
+fn one_other_region_confirms_the_time_before_a_forward_step() {
+    let mut clock = create_confirmed_clock(3);
+    sample_voters(&mut clock, 100_000, &[HOUR_MS; 3]);
+    sample_regions(&mut clock, 100_000, &[0]);
+    assert_eq!(measure_error(&clock, 100_200, HOUR_MS), (TimeSource::OtherRegions, 0));
+    assert_eq!(measure_bounds(&clock, 100_200), None);
+}
+
+#[test]
+fn only_region_accepts_a_step_that_lasts() {
+    let mut clock = RegionClock::new(1, 0, vec![0], create_now(0, 0));
+    sample_voters(&mut clock, 0, &[0]);
+    clock.accept_clocks(create_now(0, 0));
+    for (elapsed_ms, expected_ms) in [(1000, 0), (60_000, 0), (61_000, HOUR_MS)] {
+        sample_voters(&mut clock, elapsed_ms, &[HOUR_MS]);
+        assert_eq!(measure_error(&clock, elapsed_ms, HOUR_MS).1, expected_ms);
+    }
+}
+
+#[test]
+fn other_voters_replace_a_missing_reference_and_that_of_a_suspended_machine() {
+    let other = create_confirmed_clock(3);
+    for mut clock in [create_clock(3), create_confirmed_clock(3)] {
+        // The monotonic clock has missed an hour.
+        let (now, other_now) =
+            (create_now(100_000, HOUR_MS), create_now(100_000 + HOUR_MS as u64, 0));
+        sample_voters(&mut clock, 100_000, &[HOUR_MS]);
+        for replica in 1..3 {
+            let reply =
+                other.add_reference(other.create_replica_reply(100_000, other_now), other_now);
+            clock.handle_replica_reply(replica, reply, now);
+        }
+        let status = clock.estimate_time(now);
+        assert_eq!((status.unix_ms, status.bounds), (now.unix_ms, None));
+    }
 }
 
 #[test]
@@ -127,7 +234,7 @@ fn among_version_1_voters_time_advances_and_ignores_a_short_step() {
         (129_000, HOUR_MS, 0),
         (130_000, HOUR_MS, HOUR_MS),
     ] {
-        clock.update(vec![0, 1, 2], true, create_now(elapsed_ms, offset_ms));
+        clock.start_round(vec![0, 1, 2], true, false, create_now(elapsed_ms, offset_ms));
         let actual = measure_error(&clock, elapsed_ms, offset_ms);
         assert_eq!(actual, (TimeSource::Minority, expected_ms), "at {elapsed_ms} ms");
     }

@@ -1,0 +1,162 @@
+//! Whether the time on which the clocks agree may be used.
+//!
+//! The *reference* is the last confirmed time, advanced by the monotonic clock. A time that
+//! continues it is confirmed. Any other is a *step*, which a majority of the regions must confirm.
+//! Voters exchange their references, so only a restart of all of them loses it.
+
+use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
+
+use super::RegionClock;
+use super::rounds::MAX_VOTER_AGE_MS;
+use super::sample::{Reading, Sample, find_median};
+use super::step_filter::STEP_DELAY_MS;
+
+/// An agreed time that continues no reference.
+pub(super) struct Step {
+    first_sample: Sample,
+    /// Whether it had no majority among the sampled regions when any was last sampled.
+    is_contradicted: bool,
+}
+
+impl RegionClock {
+    pub fn has_reference(&self) -> bool {
+        self.reference.is_some()
+    }
+
+    /// Takes the clocks' time as the reference if there is none, unless a region contradicts it.
+    pub fn accept_clocks(&mut self, now: Now) {
+        if !self.has_reference() && !self.is_contradicted() {
+            let (_, agreed) = self.read_clocks(now);
+            self.reference = agreed.map(|it| Sample::new(it, 0, 0, now.monotonic_ms()));
+        }
+    }
+
+    /// Updates the step and the reference. Call it after every change of the samples.
+    pub(super) fn update_reference(&mut self, now: Now) {
+        let create_sample = |reading| Sample::new(reading, 0, 0, now.monotonic_ms());
+        let (reference, (_, agreed)) = (self.read_reference(now), self.read_clocks(now));
+        let stepped = agreed.filter(|it| !reference.is_some_and(|other| it.is_near(other)));
+        self.step.take_if(|step| {
+            !stepped.is_some_and(|it| it.is_near(step.first_sample.get_reading(now.monotonic_ms())))
+        });
+        if let Some(stepped) = stepped {
+            let (regions, first_sample) = (self.read_regions(now), create_sample(stepped));
+            let step = self.step.get_or_insert(Step { first_sample, is_contradicted: false });
+            if !regions.is_empty() {
+                let opponent_count = regions.iter().filter(|it| !it.is_near(stepped)).count();
+                step.is_contradicted = 2 * opponent_count > regions.len();
+            }
+        }
+        let confirmed = agreed.and_then(|it| self.find_confirmed_time(it, reference, now));
+        self.reference =
+            confirmed.map(create_sample).or(self.reference).or(reference.map(create_sample));
+    }
+
+    /// Corrects `status`, whose time is that of `agreed`, unless that is confirmed.
+    pub(super) fn confirm_status(
+        &self,
+        status: ClockStatus,
+        agreed: Reading,
+        now: Now,
+    ) -> ClockStatus {
+        let reference = self.read_reference(now);
+        let (mut unix_ms, mut source) = (status.unix_ms, status.source);
+        let bounds = match (self.find_confirmed_time(agreed, reference, now), reference) {
+            (Some(confirmed), _) => {
+                if !confirmed.is_near(agreed) {
+                    (unix_ms, source) = (confirmed.earliest_ms, TimeSource::OtherRegions);
+                }
+                let global = self.find_global_time(agreed, now);
+                global.filter(|it| it.is_ahead_of(agreed)).map(|it| find_bounds(unix_ms, [it]))
+            }
+            (None, Some(reference)) => {
+                let bounds = find_bounds(unix_ms, [agreed, reference]);
+                unix_ms = bounds.earliest_ms;
+                Some(bounds)
+            }
+            (None, None) if self.is_contradicted() => {
+                Some(find_bounds(unix_ms, self.read_regions(now)))
+            }
+            (None, None) => Some(TimeBounds::UNKNOWN),
+        };
+        ClockStatus { unix_ms, source, bounds, ..status }
+    }
+
+    /// Returns the bounds of the time while no majority of the voters' `readings` agrees.
+    pub(super) fn find_paused_bounds(&self, readings: &mut [Reading], now: Now) -> TimeBounds {
+        let median_ms = find_median(readings, self.get_majority()).map(|it| it.latest_ms);
+        let latest_ms = match self.read_reference(now) {
+            Some(reference) => median_ms.max(Some(reference.latest_ms)),
+            None => median_ms.and(readings.iter().map(|it| it.latest_ms).max()),
+        };
+        latest_ms.map_or(TimeBounds::UNKNOWN, |latest_ms| TimeBounds {
+            earliest_ms: 0,
+            latest_ms: latest_ms.saturating_add(CLOCK_TOLERANCE_MS),
+        })
+    }
+
+    fn is_contradicted(&self) -> bool {
+        self.step.as_ref().is_some_and(|step| step.is_contradicted)
+    }
+
+    /// Returns the time of `agreed` if it is confirmed. Otherwise returns that of `reference`, if it
+    /// is earlier and another region has it too.
+    fn find_confirmed_time(
+        &self,
+        agreed: Reading,
+        reference: Option<Reading>,
+        now: Now,
+    ) -> Option<Reading> {
+        let Some(reference) = reference else {
+            let is_confirmed = self.region_count > 1 && self.has_support(agreed, u64::MAX, now);
+            return is_confirmed.then_some(agreed);
+        };
+        if agreed.is_near(reference) {
+            return Some(reference.clamp_to(agreed));
+        }
+        let age_ms =
+            self.step.as_ref().map_or(0, |it| it.first_sample.get_age_ms(now.monotonic_ms()));
+        let is_confirmed = match self.can_sample_regions {
+            true => self.has_support(agreed, age_ms, now),
+            false => age_ms >= STEP_DELAY_MS,
+        };
+        is_confirmed.then_some(agreed).or_else(|| {
+            let witness = self.read_regions(now).into_iter().find(|it| it.is_near(reference))?;
+            Some(reference.clamp_to(witness)).filter(|it| agreed.is_ahead_of(*it))
+        })
+    }
+
+    /// Returns whether a majority of the regions has the time `agreed`, in samples younger than
+    /// `max_age_ms`. An older one may be of a wrong time that its region has since corrected.
+    fn has_support(&self, agreed: Reading, max_age_ms: u64, now: Now) -> bool {
+        let monotonic_ms = now.monotonic_ms();
+        let readings = (self.list_region_samples(now))
+            .filter(|(_, sample)| sample.get_age_ms(monotonic_ms) < max_age_ms)
+            .map(|(_, sample)| sample.get_reading(monotonic_ms))
+            .chain(find_median(&mut self.read_voters(now), self.get_majority()));
+        2 * readings.filter(|it| it.is_near(agreed)).count() > self.region_count
+    }
+
+    /// Returns the median of the known references, so that no single monotonic clock decides it.
+    fn read_reference(&self, now: Now) -> Option<Reading> {
+        let monotonic_ms = now.monotonic_ms();
+        let samples = (self.voters.iter().filter_map(|voter| self.voter_references.get(voter)))
+            .filter(|sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
+            .chain(&self.reference);
+        let mut readings: Vec<_> = samples.map(|it| it.get_reading(monotonic_ms)).collect();
+        let majority = readings.len() / 2 + 1;
+        let median = find_median(&mut readings, majority)?;
+        // The own one has no network delay, which would accumulate with every exchange.
+        let own = self.reference.map(|it| it.get_reading(monotonic_ms));
+        Some(own.filter(|it| it.is_near(median)).unwrap_or(median))
+    }
+}
+
+/// Returns the narrowest bounds that contain `unix_ms` and `readings`.
+fn find_bounds(unix_ms: u64, readings: impl IntoIterator<Item = Reading>) -> TimeBounds {
+    let initial = TimeBounds { earliest_ms: unix_ms, latest_ms: unix_ms };
+    readings.into_iter().fold(initial, |bounds, reading| TimeBounds {
+        earliest_ms: bounds.earliest_ms.min(reading.earliest_ms),
+        latest_ms: bounds.latest_ms.max(reading.latest_ms),
+    })
+}

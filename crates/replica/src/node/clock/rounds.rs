@@ -1,0 +1,58 @@
+//! The voters' samples, grouped by the request that they answer.
+//!
+//! Samples of different requests are never combined, because two minorities that were wrong one
+//! after the other would then be a majority.
+
+use std::collections::BTreeMap;
+
+use zledger_types::Now;
+
+use super::sample::{Reading, Sample, has_agreement};
+
+/// A round outlasts a few lost replies.
+pub(super) const MAX_VOTER_AGE_MS: u64 = 5000;
+
+/// Each replica's sample, by the monotonic time of the request.
+#[derive(Default)]
+pub(super) struct Rounds(BTreeMap<u64, BTreeMap<u8, Sample>>);
+
+impl Rounds {
+    /// Starts the round of a request that `replica` sends at `now`.
+    pub fn start_round(&mut self, replica: u8, now: Now) {
+        let monotonic_ms = now.monotonic_ms();
+        self.0.retain(|&requested_at_ms, _| monotonic_ms <= requested_at_ms + MAX_VOTER_AGE_MS);
+        let sample = Sample::new(Reading::from_exact(now.unix_ms), 0, 0, monotonic_ms);
+        self.0.insert(monotonic_ms, BTreeMap::from([(replica, sample)]));
+    }
+
+    /// Returns whether the request of `requested_at_ms` has a current round.
+    pub fn record_reading(
+        &mut self,
+        replica: u8,
+        reading: Reading,
+        requested_at_ms: u64,
+        now: Now,
+    ) -> bool {
+        let Some(round) = self.0.get_mut(&requested_at_ms) else { return false };
+        let round_trip_ms = now.monotonic_ms() - requested_at_ms;
+        round.entry(replica).or_insert(Sample::new(reading, 0, round_trip_ms, now.monotonic_ms()));
+        true
+    }
+
+    /// Returns the readings of the newest round in which a majority of `voters` agrees, or else
+    /// those of the round with the most replies.
+    pub fn read_voters(&self, voters: &[u8], now: Now) -> Vec<(u8, Reading)> {
+        let (monotonic_ms, mut largest) = (now.monotonic_ms(), Vec::new());
+        for (_, round) in self.0.range(monotonic_ms.saturating_sub(MAX_VOTER_AGE_MS)..).rev() {
+            let read_voter = |it: &u8| Some((*it, round.get(it)?.get_reading(monotonic_ms)));
+            let replies: Vec<_> = voters.iter().filter_map(read_voter).collect();
+            let readings: Vec<_> = replies.iter().map(|&(_, reading)| reading).collect();
+            if has_agreement(&readings, voters.len() / 2 + 1) {
+                return replies;
+            } else if replies.len() > largest.len() {
+                largest = replies;
+            }
+        }
+        largest
+    }
+}
