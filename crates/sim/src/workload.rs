@@ -96,8 +96,15 @@ impl World {
 
     pub fn start_job(&mut self, job: Job) {
         let random_replica = self.random.draw_index(self.list_replicas(job.region).count()) as u8;
-        let address =
+        let mut address =
             Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
+        // Most machines may have been removed, and a required job must find a member in time.
+        if job.is_required && job.replica.is_none() {
+            let voters = self.list_voters(job.region);
+            if !voters.contains(&address) && self.random.draw_bool(0.5) {
+                address = self.random.choose_item(&voters);
+            }
+        }
         let Some(process) = &mut self.machines[address].process else {
             return self.retry_job(job);
         };

@@ -24,25 +24,39 @@ const FLAP_INTERVAL: Duration = Duration::from_secs(3);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
-    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart).await;
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 4.0, 120_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn paused_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
-    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume).await;
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 4.0, 120_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killed_leaders_do_not_stall_a_drain_at_one_megabit() {
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 40_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_leaders_do_not_stall_a_drain_at_one_megabit() {
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 40_000).await;
 }
 
 /// Applies `fault` to the leader of the source, the destination and both. Each former leader
 /// returns while its successor continues the drain.
-async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
-    const BACKLOG_COUNT: u64 = 120_000;
-    let cluster = TestCluster::start_two_regions(build_link(4.0), |options| {
+async fn check_leader_faults(
+    fault: ReplicaAction,
+    recovery: ReplicaAction,
+    bandwidth_mbit: f64,
+    backlog_count: u64,
+) {
+    let cluster = TestCluster::start_two_regions(build_link(bandwidth_mbit), |options| {
         options.snapshot_interval = Some(20_000)
     })
     .await;
     open_accounts(&cluster).await;
     let script = async |phases: &Phases| {
-        let backlog = Backlog::buffer_transfers(&cluster, BACKLOG_COUNT).await;
+        let backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
         phases.start_next().await;
         cluster.controller.heal(LINK, false).await.unwrap();
         backlog.wait_for_percent(5).await;
@@ -55,7 +69,7 @@ async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
         backlog.wait_for_percent(100).await;
     };
     cluster.run_under_load(&["outage", "drain"], script).await;
-    assert_eq!(cluster.get_balances(PAYEE).await, (BACKLOG_COUNT, 0));
+    assert_eq!(cluster.get_balances(PAYEE).await, (backlog_count, 0));
     cluster.check_invariants().await;
 }
 

@@ -208,6 +208,11 @@ impl Fixture {
         let stopped =
             [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];
         for transfer in &stopped {
+            let is_about_sg = |text: &str| {
+                text.contains("stopped by an alarm about sg")
+                    || (transfer.debit_account.get_region() == "sg"
+                        && text.contains("alarm about its own history"))
+            };
             // `sg` holds the transfer only if it has not yet learned of the alarm about itself.
             wait_until("the transfer is refused", async || {
                 match client
@@ -221,7 +226,10 @@ impl Fixture {
                         );
                         false
                     }
-                    Err(error) => error.has_code(ProblemCode::ChannelStopped),
+                    Err(error) => {
+                        error.has_code(ProblemCode::ChannelStopped)
+                            && is_about_sg(&error.to_string())
+                    }
                 }
             })
             .await;

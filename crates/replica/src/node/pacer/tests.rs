@@ -150,3 +150,18 @@ fn noise_that_the_replay_does_not_cause_does_not_drive_the_rate_to_the_floor() {
     });
     assert_near(delivered, 285_000);
 }
+
+/// A known issue. Above 100,000/s, one request in 50 takes over three times the normal p99.
+#[test]
+#[should_panic(expected = "local p99 exceeds twice its normal value")]
+fn replay_keeps_the_p99_below_twice_normal() {
+    const MAX_HARMLESS_RATE: u64 = 100_000;
+    let mut leader = Leader::create_with_normal_latency();
+    let (slow_count, request_count) = (std::cell::Cell::new(0), 30_000_000 / REQUEST_INTERVAL_US);
+    leader.run_for(30, true, |rate, now_us| {
+        let is_slow = rate > MAX_HARMLESS_RATE && now_us.is_multiple_of(50 * REQUEST_INTERVAL_US);
+        slow_count.update(|count| count + u64::from(is_slow));
+        if is_slow { 5_000 } else { 0 }
+    });
+    assert!(100 * slow_count.get() < request_count, "local p99 exceeds twice its normal value");
+}
