@@ -24,6 +24,11 @@ get the salt only from protocol version 3 on.
 **Tests.** `storage_faults::foreign_files`. The compatibility test no longer requires that the index
 files of a release are kept; it still requires its snapshot, its answers and no finding.
 
+**Not fixed.** A deliberate edit of an index page with a recomputed checksum still hides a transfer,
+and the same holds for the activity index. No value in the directory can show it, because the editor
+can compute that too; it needs a second replica's lookup for every write.
+`index_page_with_a_forged_checksum_hides_no_transfer` is expected to fail.
+
 **Cost and limits.** One pass over the history at the upgrade, during which the replica votes but
 does not answer. It was not timed on a large history. An append-only file is identified by its tree
 or its last 16 records or 256 items, so foreign bytes in its middle are found only for blocks and

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use zledger_replica::{DiskOrigin, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::{BankId, TransferId};
 
 use crate::damage::{list_segments, read_file, remove_files, rewrite_first_transfer};
 use crate::region::{Region, assert_waiting};
@@ -79,6 +80,27 @@ fn index_page_of_a_peer_hides_no_transfer() {
     own.open(&name).unwrap().write_at(4096, &read_file(&peer, &name)[4096..8192]).unwrap();
     region.start(0);
     region.check_history();
+}
+
+/// Whoever can edit the directory can also compute every checksum and fingerprint in it.
+#[test]
+#[should_panic(expected = "a forged index page hides a transfer")]
+fn index_page_with_a_forged_checksum_hides_no_transfer() {
+    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let mut region = Region::create(3, 300);
+    region.kill(0);
+    let disk = region.machines[0].disk.clone();
+    let name = list_files(&disk, "derived-ids.run-").remove(0);
+    let mut run = read_file(&disk, &name);
+    let last_page = run.rchunks_mut(4096).next().unwrap();
+    last_page.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, mask)| *byte ^= mask);
+    write_file(&disk, &name, &run);
+    region.start(0);
+    region.wait_until_repaired();
+    let (service, ids) =
+        (region.get_service(0), (0..300_u128).map(|it| TransferId(it.to_le_bytes())));
+    let found = region.run_to_completion(service.read_transfers(BankId(1), ids.collect())).unwrap();
+    assert_eq!(found.iter().flatten().count(), 300, "a forged index page hides a transfer");
 }
 
 #[test]
