@@ -201,9 +201,10 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
-    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB.
+    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB, and 0
+    /// pauses these reads.
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-        self.catch_up_bytes_per_tick = byte_count.max(1);
+        self.catch_up_bytes_per_tick = byte_count;
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.

@@ -226,7 +226,8 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         self.router.expire_neighbors(now);
         if !self.heads.alarms.is_stopped(self.region) {
-            self.global.tick(now);
+            let delays: Vec<_> = self.peers.values().filter_map(|it| it.get_delay(now)).collect();
+            self.global.tick(now, &delays);
         }
     }
 

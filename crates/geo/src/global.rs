@@ -11,8 +11,10 @@
 //! The global leader proposes its own newest head with the foreign heads recorded at that seal.
 //! Heads already travel with their dependencies, so no region needs to report to it.
 
+mod catch_up;
 mod divergence;
 mod log;
+mod tick;
 mod time;
 mod unanimity;
 
@@ -27,19 +29,20 @@ use zledger_types::{
     RegionView,
 };
 
+use self::catch_up::CatchUpPacer;
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
+use self::tick::compute_tick_ms;
 use self::time::compute_checkpoint_time;
 use self::unanimity::UnanimityGate;
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
 use crate::message::{Content, LogSummary};
 use crate::output::Outputs;
+use crate::peer::LinkDelay;
 use crate::routing::Router;
 
-const TICK_MS: u64 = 100;
 const HEARTBEAT_TICKS: u32 = 5;
-/// Exceeds the round trip over two links of 700 ms each.
 const ELECTION_TICKS: u32 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 /// A leader hands over if its own head stays the same for this long. A region seals every second.
@@ -49,7 +52,8 @@ const MAX_UNCOMMITTED_COUNT: u64 = 4;
 /// About 25 entries of three regions, whose certificates take about 15 ms to verify.
 const MAX_MESSAGE_BYTES: u64 = 64 << 10;
 const MAX_INFLIGHT_MESSAGES: usize = 8;
-const CACHE_BYTES: u64 = 1 << 20;
+/// Cached entries bypass the [`CatchUpPacer`].
+const CACHE_BYTES: u64 = MAX_MESSAGE_BYTES;
 /// Bounds the messages that wait for verification. Raft repeats those that are dropped.
 const MAX_INBOX_LENGTH: usize = 128;
 /// A poll takes no further message once it has verified this many entries.
@@ -89,6 +93,7 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     inbox: VecDeque<(RegionId, LogSummary, Message, bool)>,
     /// Whether each region was reachable at the last poll.
     reachability: Vec<bool>,
+    catch_up: CatchUpPacer,
     next_tick_ms: u64,
     next_proposal_ms: u64,
     /// The height of this region's head, and the time since which the region has led with it.
@@ -141,6 +146,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             unanimity: UnanimityGate::default(),
             inbox: VecDeque::new(),
             reachability,
+            catch_up: CatchUpPacer::default(),
             next_tick_ms: 0,
             next_proposal_ms: 0,
             leader_head: (u64::MAX, 0),
@@ -167,9 +173,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
-    pub fn tick(&mut self, now: Now) {
+    pub fn tick(&mut self, now: Now, delays: &[LinkDelay]) {
         if now.monotonic_ms() >= self.next_tick_ms && self.pending_base.is_none() {
-            self.next_tick_ms = now.monotonic_ms() + TICK_MS;
+            let tick_ms = compute_tick_ms(delays, self.reachability.len());
+            self.next_tick_ms = now.monotonic_ms() + tick_ms;
+            let queue_delay_ms = delays.iter().map(|delay| delay.queue_ms).max().unwrap_or(0);
+            let budget = self.catch_up.poll_budget(tick_ms, queue_delay_ms);
+            self.consensus.set_catch_up_bytes_per_tick(budget);
             self.consensus.tick();
         }
     }
@@ -420,6 +430,9 @@ impl<S: GatewayStore> GlobalMember<S> {
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
             let status = self.consensus.get_status();
+            let committed =
+                message.get_entries().iter().filter(|it| it.index <= status.commit_index);
+            self.catch_up.record_sent(committed.map(|entry| entry.payload.len()).sum());
             let summary = LogSummary::new(&self.log.get_view().global, &status);
             let mut send = |content| router.send(RegionId(member), Lane::Control, content, outputs);
             if !self.is_abstaining || message.get_promise().is_none() {

@@ -31,6 +31,14 @@ const LAGGING_STATUS_INTERVAL_MS: u64 = 60;
 /// A link lags by two round trips, which allow for one retransmission, and this.
 const LAG_MARGIN_MS: u64 = 250;
 
+/// How long an answer on [`Lane::Control`] takes.
+pub(crate) struct LinkDelay {
+    /// The round trip of probes.
+    pub rtt_ms: u64,
+    /// How much longer the acknowledgement of a head takes.
+    pub queue_ms: u64,
+}
+
 pub(crate) struct Peer {
     region: RegionId,
     id: RegionId,
@@ -113,6 +121,14 @@ impl Peer {
 
     pub fn has_retired_session(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_retired)
+    }
+
+    /// Returns `None` unless the link works.
+    pub fn get_delay(&self, now: Now) -> Option<LinkDelay> {
+        let senders = self.session.as_ref()?.senders.as_ref();
+        let latency_ms = senders.map_or(0, |it| it.heads.window.get_latency_ms(now.monotonic_ms()));
+        let rtt_ms = self.link.get_rtt_ms()?;
+        Some(LinkDelay { rtt_ms, queue_ms: latency_ms.saturating_sub(rtt_ms) })
     }
 
     pub fn close_session(&mut self) {
@@ -209,14 +225,15 @@ impl Peer {
         let summary = cut.get_head(self.region).map(|head| &head.channels[self.id.index()]);
         let outgoing = summary.map_or((0, 0), |it| (it.sent_count, it.resolved_count));
         let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
-        let max_lag_ms = 2 * self.link.get_rtt_ms().unwrap_or(0) + LAG_MARGIN_MS;
+        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
+        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
         *is_lagging = false;
         for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
         }
         let can_send_holds =
             self.link.state().get_send_limit().is_none() && !senders.holds.is_backlogged();
-        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging };
+        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging, rtt_ms };
         senders.heads.poll_messages(now, cut, load, store, outputs)
     }
 

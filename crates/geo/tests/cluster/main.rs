@@ -7,3 +7,4 @@ mod harness;
 mod members;
 mod restore;
 mod routing;
+mod slow_links;

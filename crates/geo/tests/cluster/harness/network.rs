@@ -1,4 +1,4 @@
-//! Links, sessions and probes. Bandwidth is unlimited.
+//! Links, sessions and probes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,11 @@ type Delivery = (usize, usize, NetworkEvent);
 
 pub struct Network {
     pub faults: Faults,
+    /// The rate of each direction of each link. Messages wait in an unbounded queue, and probes
+    /// bypass it.
+    pub bytes_per_ms: u64,
+    /// The time at which each queue is empty, by sender and recipient.
+    drained_at_us: BTreeMap<(usize, usize), u64>,
     pub sent_byte_count: u64,
     pub largest_message_bytes: usize,
     /// While present, receives a copy of each message, with its sender and recipient.
@@ -62,6 +67,8 @@ impl Network {
         let create_link = || Link { rtt_ms, is_up: true, has_session: false, settled_at_ms: 0 };
         Self {
             faults: Faults::default(),
+            bytes_per_ms: u64::MAX,
+            drained_at_us: BTreeMap::new(),
             sent_byte_count: 0,
             largest_message_bytes: 0,
             capture: None,
@@ -120,6 +127,10 @@ impl Network {
         self.sent_byte_count += bytes.len() as u64;
         self.largest_message_bytes = self.largest_message_bytes.max(bytes.len());
         self.capture.iter_mut().for_each(|capture| capture.push((from, to, bytes.clone())));
+        let drained_at_us = self.drained_at_us.entry(path).or_default();
+        let duration_us = bytes.len() as u64 * 1000 / self.bytes_per_ms;
+        *drained_at_us = (time_ms * 1000).max(*drained_at_us) + duration_us;
+        let time_ms = *drained_at_us / 1000;
         for _ in 0..=u8::from(random.random_bool(self.faults.duplicate_probability)) {
             let is_delayed = random.random_bool(self.faults.delay_probability);
             let delay_ms = rtt_ms / 2 + if is_delayed { random.random_range(0..1000) } else { 0 };
