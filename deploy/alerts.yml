@@ -10,14 +10,17 @@ groups:
           or -max by (region) (last_over_time(zledger_quorum_size[1d]))
 
       # Links are read from the leader, because a follower that is cut off reports an old state.
+      # Scrapes are staggered, so a leader change can show no leader. Ready followers then stand in.
+      - record: replica:zledger_reporting:bool
+        expr: zledger_leader == 1 or on (region) zledger_ready == 1
       # These series have no replica label, so they continue across a leader change.
       - record: link:zledger_link_mode:max
         expr: |
-          max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
+          max by (region, peer, mode) (zledger_link_mode and on (region, replica) replica:zledger_reporting:bool)
       - record: link:zledger_link_buffered_transfers:max
         expr: |
           max by (region, peer) (
-            zledger_link_buffered_transfers and on (region, replica) zledger_leader == 1
+            zledger_link_buffered_transfers and on (region, replica) replica:zledger_reporting:bool
           )
       # It is infinite while a reconciling backlog does not shrink.
       - record: link:zledger_drain_remaining_seconds:deriv2m
@@ -52,7 +55,7 @@ groups:
 
       - alert: ZledgerReplicaDown
         expr: >-
-          up{job="zledger"} == 0 or zledger_ready == 0
+          max without (region, replica) (up{job="zledger"} == 0 or zledger_ready == 0)
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -82,7 +85,7 @@ groups:
 
       - alert: ZledgerLinkAutonomous
         expr: >-
-          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)
+          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) replica:zledger_reporting:bool)
         for: 0s
         labels: { severity: page }
         annotations:
@@ -92,17 +95,17 @@ groups:
 
       - alert: ZledgerBacklogCount
         expr: >-
-          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.5
+          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.25
         for: 1m
         labels: { severity: page }
         annotations:
           summary: >-
-            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
+            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over a quarter of its limit
           runbook: docs/runbook.md#zledgerbacklogcount
 
       - alert: ZledgerBacklogValue
         expr: >-
-          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) zledger_leader == 1) > 1000000000
+          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) replica:zledger_reporting:bool) > 1000000000
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -112,7 +115,7 @@ groups:
 
       - alert: ZledgerBacklogAge
         expr: >-
-          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) zledger_leader == 1) > 3600
+          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) replica:zledger_reporting:bool) > 3600
         for: 0s
         labels: { severity: ticket }
         annotations:
@@ -132,7 +135,7 @@ groups:
 
       - alert: ZledgerDrainLimited
         expr: >-
-          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) zledger_leader == 1)
+          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) replica:zledger_reporting:bool)
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -149,6 +152,16 @@ groups:
           summary: >-
             {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
           runbook: docs/runbook.md#zledgercheckpointstale
+
+      - alert: ZledgerRemoteReadsStale
+        expr: >-
+          max by (region) (zledger_checkpoint) - max by (region) (zledger_readable_checkpoint) > 60 and on (region) zledger_link_mode
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Remote reads in {{ $labels.region }} are {{ $value }} checkpoints behind
+          runbook: docs/runbook.md#zledgerremotereadsstale
 
       - alert: ZledgerDiskLow
         expr: >-
@@ -252,7 +265,7 @@ groups:
 
       - alert: ZledgerLedgerTimePaused
         expr: >-
-          max by (region) (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1
+          max by (region) (zledger_clock_paused and on (region, replica) replica:zledger_reporting:bool) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -262,7 +275,7 @@ groups:
 
       - alert: ZledgerTimeUnconfirmed
         expr: >-
-          max by (region) (zledger_clock_unconfirmed and on (region, replica) zledger_leader == 1) == 1
+          max by (region) (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -272,7 +285,7 @@ groups:
 
       - alert: ZledgerRegionClocksSkewed
         expr: >-
-          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) zledger_leader == 1) > 1
+          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) replica:zledger_reporting:bool) > 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -282,7 +295,7 @@ groups:
 
       - alert: ZledgerTimeDiffersFromObserver
         expr: >-
-          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) zledger_leader == 1) > 60
+          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) replica:zledger_reporting:bool) > 60
         for: 1m
         labels: { severity: page }
         annotations:
@@ -292,7 +305,7 @@ groups:
 
       - alert: ZledgerLedgerTimeAhead
         expr: >-
-          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) zledger_leader == 1)
+          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) replica:zledger_reporting:bool)
         for: 30s
         labels: { severity: page }
         annotations:

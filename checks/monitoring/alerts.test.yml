@@ -103,7 +103,7 @@ tests:
       - { series: 'zledger_checkpoint_age_seconds{region="sg",replica="0"}', values: 0+60x90 }
     alert_rule_test:
       - { eval_time: 5m, alertname: ZledgerCheckpointStale }
-      - { eval_time: 50m, alertname: ZledgerBacklogCount }
+      - { eval_time: 25m, alertname: ZledgerBacklogCount }
       - { eval_time: 50m, alertname: ZledgerBacklogValue }
       - { eval_time: 60m, alertname: ZledgerBacklogAge }
       - { eval_time: 70m, alertname: ZledgerDrainSlow }
@@ -119,7 +119,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
-              summary: sg holds 70k transfers for va, over half of its limit
+              summary: sg holds 70k transfers for va, over a quarter of its limit
               runbook: docs/runbook.md#zledgerbacklogcount
       - eval_time: 70m
         alertname: ZledgerBacklogValue
@@ -232,3 +232,33 @@ tests:
             exp_annotations:
               summary: A credential of the role bank expires in 29d 23h 59m 0s
               runbook: docs/runbook.md#zledgercredentialexpiring
+
+  - name: a replica that is alternately down and not ready is one incident
+    interval: 1m
+    input_series:
+      - { series: 'up{job="zledger",instance="a:1"}', values: 0 0 1 1 0 0 1 1 }
+      - series: 'zledger_ready{job="zledger",instance="a:1",region="sg",replica="0"}'
+        values: _ _ 0 0 stale _ 0 0
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: ZledgerReplicaDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
+            exp_annotations:
+              summary: a:1 is unreachable or not ready
+              runbook: docs/runbook.md#zledgerreplicadown
+
+  - name: a page continues while the scrapes of a leader change show no leader
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_leader{region="sg",replica="1"}', values: 0 0 0 0 1 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1x4 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 90x2 stale }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="1",peer="va"}', values: 90x4 }
+      - { series: 'zledger_link_max_buffered_transfers{region="sg",replica="1",peer="va"}', values: 100x4 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerBacklogCount",alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: "{}", value: 4 }

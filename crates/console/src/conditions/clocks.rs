@@ -24,7 +24,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Page,
         threshold: 0.0,
         expression: "max by (region) \
-            (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1",
+            (zledger_clock_paused and on (region, replica) replica:zledger_reporting:bool) == 1",
         delay: "30s",
         summary: "No majority of the clocks of {{ $labels.region }} agrees, so its time is paused",
         check: Check::Ledger(|overview, _| {
@@ -40,7 +40,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Page,
         threshold: 0.0,
         expression: "max by (region) \
-            (zledger_clock_unconfirmed and on (region, replica) zledger_leader == 1) == 1",
+            (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool) == 1",
         delay: "30s",
         summary: "The clocks of {{ $labels.region }} agree on a time that is not confirmed",
         check: Check::Ledger(|overview, _| {
@@ -55,7 +55,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Page,
         threshold: 1.0,
         expression: "max by (region) (abs(zledger_clock_region_skew_seconds) \
-            and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            and on (region, replica) replica:zledger_reporting:bool) > THRESHOLD",
         delay: "30s",
         summary: "Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from \
             those of the other regions",
@@ -73,7 +73,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 60.0,
         expression: "max by (region) \
             (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) \
-            and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            and on (region, replica) replica:zledger_reporting:bool) > THRESHOLD",
         delay: "1m",
         summary: "The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that \
             of Prometheus",
@@ -91,7 +91,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 5.0,
         expression: "max by (region) ((zledger_clock_ledger_lead_seconds > THRESHOLD \
             or zledger_clock_checkpoint_lead_seconds > THRESHOLD) \
-            and on (region, replica) zledger_leader == 1)",
+            and on (region, replica) replica:zledger_reporting:bool)",
         delay: "30s",
         summary: "The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} \
             ahead of its clocks",

@@ -43,7 +43,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         name: "ZledgerReplicaDown",
         urgency: Urgency::Ticket,
         threshold: 0.0,
-        expression: r#"up{job="zledger"} == 0 or zledger_ready == 0"#,
+        expression: r#"max without (region, replica) (up{job="zledger"} == 0 or zledger_ready == 0)"#,
         delay: "5m",
         summary: "{{ $labels.instance }} is unreachable or not ready",
         check: Check::Region(|name, summary, _| {

@@ -31,10 +31,11 @@ pub fn list_examples() -> Vec<Example> {
         "inside every threshold",
         &[
             ("/va/1/head_age_ms", json!(10_000)),
-            ("/sg/*/links/va/buffered_count", json!(500_000)),
+            ("/sg/*/links/va/buffered_count", json!(250_000)),
             ("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.00"})),
             ("/sg/*/links/va/oldest_held_age_ms", json!(3_600_000)),
             ("/va/*/checkpoint_age_ms", json!(60_000)),
+            ("/va/*/checkpoint", json!(63)),
             ("/va/1/storage/damage_count", json!(1)),
             ("/va/1/storage/damage_age_ms", json!(3_600_000)),
             ("/va/1/certificate_expiries/replica", json!("1970-01-31T00:20:00Z")),
@@ -88,8 +89,8 @@ pub fn list_examples() -> Vec<Example> {
     add(&["ZledgerDrainLimited"], "va to sg is paused", &[("/sg/*/links/va/drain_limit", pause)]);
     add(
         &["ZledgerBacklogCount"],
-        "500001 transfers for va",
-        &[("/sg/*/links/va/buffered_count", json!(500_001))],
+        "250001 transfers for va",
+        &[("/sg/*/links/va/buffered_count", json!(250_001))],
     );
     add(
         &["ZledgerBacklogValue"],
@@ -105,6 +106,7 @@ pub fn list_examples() -> Vec<Example> {
     add(&[stale], "checkpoint in va", &[("/va/*/checkpoint_age_ms", json!(61_000))]);
     let no_checkpoint = [("/sg/*/checkpoint", json!(0)), ("/sg/*/checkpoint_age_ms", Value::Null)];
     add(&[stale], "checkpoint in sg", &no_checkpoint);
+    add(&["ZledgerRemoteReadsStale"], "in va are 61", &[("/va/*/checkpoint", json!(64))]);
 
     add(&["ZledgerDiskLow"], "low on disk", &[("/va/1/storage/is_low_on_space", json!(true))]);
     let [headroom, filling] = ["ZledgerDiskHeadroom", "ZledgerDiskFilling"];
