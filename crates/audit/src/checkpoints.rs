@@ -14,6 +14,8 @@ use crate::{Evidence, Finding, FindingKind};
 pub(crate) struct CheckpointChain {
     pub tree: Frontier,
     pub last: Option<Checkpoint>,
+    /// The tree without `last`, which proves that `last` is the last leaf of `tree`.
+    pub previous_tree: Frontier,
 }
 
 impl CheckpointChain {
@@ -56,9 +58,15 @@ impl CheckpointChain {
             };
             reject(region, format!("is not a valid cut: {cause}"))
         })?;
+        self.push_checkpoint(checkpoint);
+        Ok(new_heads)
+    }
+
+    /// Appends `checkpoint` without verifying it.
+    pub fn push_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.previous_tree.clone_from(&self.tree);
         self.tree.push(checkpoint.compute_hash());
         self.last = Some(checkpoint);
-        Ok(new_heads)
     }
 
     fn check_link(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> Result<(), String> {

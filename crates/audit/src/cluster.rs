@@ -1,19 +1,25 @@
 //! The connection to a cluster.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{Genesis, Receipt, RegionId, SignedStatement};
+use zledger_types::{Genesis, RegionId, SignedStatement};
 
 use crate::readable::get_region_name;
 use crate::remote::Remote;
 use crate::{Failure, Finding, Witness};
 
-/// An unreachable region delays the verification of the others' receipts by this long.
-const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
+/// What the statuses of some replicas report.
+#[derive(Default)]
+pub(crate) struct Alarms {
+    /// The faults, starting with those that have evidence.
+    pub findings: Vec<Finding>,
+    /// The replicas that answered. Nothing is known about the others.
+    pub reporters: BTreeSet<(RegionId, u8)>,
+}
 
 /// A cluster's replicas, and the trust root against which their replies are verified.
 pub struct Cluster {
@@ -47,60 +53,38 @@ impl Cluster {
         &self.genesis
     }
 
-    /// Adds the member sets of every region that answers to [`Self::genesis`].
-    pub async fn update_member_sets(&self) -> Result<(), Failure> {
-        let update_region = async |region| {
-            let remote = self.get_region(region);
-            let client =
-                remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
-            Remote { client, ..remote }.update_member_sets().await
-        };
-        let results = join_all(self.genesis.region_ids().map(update_region)).await;
-        results
-            .into_iter()
-            .find(|result| matches!(result, Err(Failure::Finding(_))))
-            .unwrap_or(Ok(()))
-    }
-
-    /// Checks that the present chain of each receipt's region contains the receipt's block. The
-    /// receipts must be verified. It reads only headers and hashes, so any credential will do.
-    pub async fn check_receipts(&self, receipts: Vec<Receipt>) -> Result<(), Failure> {
-        let mut by_region = vec![Vec::new(); self.replicas.len()];
-        for receipt in receipts {
-            by_region[receipt.header.region.index()].push(Witness::Receipt(receipt));
-        }
-        for (region, witnesses) in self.genesis.region_ids().zip(by_region) {
-            if !witnesses.is_empty() {
-                self.attest_region(region, &witnesses).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// See [`Remote::attest`]. A region that has stopped answering because of an alarm about itself
-    /// is at fault, and not merely unavailable.
+    /// See [`Remote::attest`].
     pub(crate) async fn attest_region(
         &self,
         region: RegionId,
         witnesses: &[Witness],
     ) -> Result<SignedStatement, Failure> {
-        let remote = self.get_region(region);
-        match remote.attest(witnesses).await {
-            Err(failure @ Failure::Incomplete(_)) => {
-                let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
-                let alarm = alarms
-                    .into_iter()
-                    .find(|it| it.region.as_deref() == Some(remote.get_region_name()));
-                Err(alarm.map_or(failure, Failure::from))
-            }
-            result => result,
-        }
+        self.explain_failure(region, self.get_region(region).attest(witnesses).await).await
     }
 
-    /// Returns the faults that `replicas` report, starting with those that have evidence.
-    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Vec<Finding> {
-        let mut alarms = join_all(replicas.into_iter().map(Remote::read_alarms)).await.concat();
-        alarms.sort_by_key(|alarm| alarm.evidence.is_none());
+    /// A region that has stopped answering because of an alarm about itself is at fault, and not
+    /// merely unavailable.
+    pub(crate) async fn explain_failure<T>(
+        &self,
+        region: RegionId,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let Err(failure @ Failure::Incomplete(_)) = result else { return result };
+        let alarms = Self::read_alarms(&self.replicas[region.index()]).await.findings;
+        let name = get_region_name(&self.genesis, region);
+        let alarm = alarms.into_iter().find(|it| it.region.as_deref() == Some(name));
+        Err(alarm.map_or(failure, Failure::from))
+    }
+
+    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Alarms {
+        let read_replica = async |it: &Remote| Some((it.region, it.read_alarms().await.ok()?));
+        let answers = join_all(replicas.into_iter().map(read_replica)).await;
+        let mut alarms = Alarms::default();
+        for (region, (replica, findings)) in answers.into_iter().flatten() {
+            alarms.reporters.insert((region, replica));
+            alarms.findings.extend(findings);
+        }
+        alarms.findings.sort_by_key(|alarm| alarm.evidence.is_none());
         alarms
     }
 

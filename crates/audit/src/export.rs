@@ -33,10 +33,23 @@ pub async fn export_history(
     report_progress: impl Fn(u64, u64),
 ) -> Result<Manifest, Failure> {
     let (genesis, _lock) = (cluster.genesis(), lock_directory(directory)?);
-    let (mut manifest, previous) = match Manifest::get_path(directory).try_exists()? {
-        true => Manifest::load(directory, genesis)?,
-        false => (Manifest::new(genesis), Vec::new()),
-    };
+    let (path, extension_path) =
+        (Manifest::get_path(directory), Manifest::get_extension_path(directory));
+    let progress_path = if path.try_exists()? { &extension_path } else { &path };
+    let (mut manifest, mut previous) = (Manifest::new(genesis), Vec::new());
+    for path in [&path, &extension_path] {
+        if path.try_exists()? {
+            let (saved, statements) = Manifest::load(path, genesis)?;
+            if saved
+                .regions
+                .iter()
+                .zip(&manifest.regions)
+                .all(|(new, old)| new.height >= old.height)
+            {
+                (manifest, previous) = (saved, statements);
+            }
+        }
+    }
     let starts = attest_regions(cluster, &previous).await?;
     let statements = attest_regions(cluster, &starts).await?;
     for ((export, start), statement) in manifest.regions.iter_mut().zip(starts).zip(&statements) {
@@ -47,16 +60,22 @@ pub async fn export_history(
         cluster.get_region(region).update_member_sets().await?;
     }
     manifest.member_sets = crate::members::encode_member_sets(genesis);
-    manifest.save(directory)?;
+    manifest.save(progress_path)?;
     let total_count = statements.iter().map(|signed| signed.statement.blocks.size).sum();
     let heights = RefCell::new(manifest.regions.iter().map(|it| it.height).collect::<Vec<_>>());
     let report_height = |region: RegionId, height| {
         heights.borrow_mut()[region.index()] = height;
         report_progress(heights.borrow().iter().sum(), total_count);
     };
-    let exporter = Exporter { cluster, directory, replica, manifest: RefCell::new(manifest) };
+    let exporter =
+        Exporter { cluster, directory, progress_path, replica, manifest: RefCell::new(manifest) };
     try_join_all(statements.iter().map(|it| exporter.export_region(it, &report_height))).await?;
-    Ok(exporter.manifest.into_inner())
+    let manifest = exporter.manifest.into_inner();
+    manifest.save(&path)?;
+    if extension_path.try_exists()? {
+        std::fs::remove_file(&extension_path)?;
+    }
+    Ok(manifest)
 }
 
 /// Returns a statement of each region that extends its `previous` one, if there is one.
@@ -74,6 +93,7 @@ async fn attest_regions(
 struct Exporter<'a> {
     cluster: &'a Cluster,
     directory: &'a Path,
+    progress_path: &'a Path,
     replica: Option<usize>,
     manifest: RefCell<Manifest>,
 }
@@ -99,7 +119,7 @@ impl Exporter<'_> {
                 let mut manifest = self.manifest.borrow_mut();
                 let export = &mut manifest.regions[region.index()];
                 (export.height, export.byte_count) = (height, file.sync()?);
-                manifest.save(self.directory)?;
+                manifest.save(self.progress_path)?;
                 save_time = Instant::now();
             }
         }

@@ -106,7 +106,11 @@ impl Finding {
 
 impl From<EvidenceDocument> for Finding {
     fn from(document: EvidenceDocument) -> Self {
-        let Verdict { region, other_region, kind, detail } = document.verdict.clone();
+        let Verdict { region, other_region, kind, mut detail } = document.verdict.clone();
+        if document.has_retired_key {
+            detail += "; a signer's key was retired below the height that it signed, so either the \
+                       region lost blocks, or a copy of that key was kept";
+        }
         let evidence = Some(document);
         match other_region {
             Some(other) => {

@@ -115,10 +115,13 @@ impl Remote {
         Ok(Arc::new(certified))
     }
 
-    /// Returns the faults that the replica reports, and none if it does not answer.
-    pub async fn read_alarms(&self) -> Vec<Finding> {
-        let status = self.client.get_status(self.get_region_name()).await;
-        let alarms = status.map(|status| status.alarms).unwrap_or_default();
+    /// Returns the index of the replica that answers, and the faults that it reports.
+    pub async fn read_alarms(&self) -> Result<(u8, Vec<Finding>), Failure> {
+        let status = self.require_reply(self.client.get_status(self.get_region_name()).await)?;
+        Ok((status.replica, self.verify_alarms(&status.alarms).await))
+    }
+
+    async fn verify_alarms(&self, alarms: &[api::Alarm]) -> Vec<Finding> {
         if alarms.is_empty() {
             return Vec::new();
         }
@@ -268,7 +271,12 @@ impl Remote {
 
     fn report_evidence(&self, evidence: Evidence) -> Failure {
         let finding = Finding::from_evidence(&self.genesis, &evidence);
-        finding.expect("each part of the evidence was verified").into()
+        // A member set that has arrived since a part was verified can invalidate that part.
+        let describe_failure = || {
+            let region = self.get_region_name();
+            anyhow!("region {region} contradicts a value that its member sets do not verify").into()
+        };
+        finding.map_or_else(describe_failure, Failure::from)
     }
 
     fn require_reply<T>(&self, reply: Result<T, zledger_client::Error>) -> Result<T, Failure> {

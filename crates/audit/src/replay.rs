@@ -5,6 +5,7 @@
 //! whatever concerns another region go to [`spill`] files, which [`cross_checks`] then compares.
 
 mod accounts;
+mod authenticator;
 mod channel;
 mod cross_checks;
 mod forks;
@@ -43,6 +44,8 @@ pub struct ReplayOptions {
     pub hash_thread_count: NonZeroUsize,
     /// The time between two saves of the state, from which a killed replay resumes.
     pub save_interval: Duration,
+    /// Authenticates the saved state. It must be unknown to whoever supplies the export.
+    pub state_key: [u8; 16],
 }
 
 /// The result of a replay. Only `ledger` and `findings` are meaningful if there is a finding.
@@ -54,6 +57,8 @@ pub struct ReplayReport {
     pub event_count: u64,
     /// The number of those that an earlier, interrupted replay had verified.
     pub resumed_event_count: u64,
+    /// Whether the directory also has the blocks of an unfinished extension, which are not verified.
+    pub has_unfinished_extension: bool,
     /// The number of checkpoints.
     pub checkpoint: u64,
     /// The root of the global tree at the last of them.
@@ -103,7 +108,8 @@ pub fn replay_export(
     options: &ReplayOptions,
     report_progress: impl Fn(u64, u64) -> ControlFlow<()> + Sync,
 ) -> Result<ReplayReport> {
-    let (manifest, statements) = Manifest::load(directory, genesis)?;
+    let (manifest, statements) = Manifest::load(&Manifest::get_path(directory), genesis)?;
+    let has_unfinished_extension = Manifest::get_extension_path(directory).try_exists()?;
     for (export, signed) in manifest.regions.iter().zip(&statements) {
         let (name, actual, expected) =
             (&export.region, export.height, signed.statement.blocks.size);
@@ -111,8 +117,20 @@ pub fn replay_export(
             actual == expected,
             "the export has {actual} of {name}'s {expected} blocks; run it again"
         );
+        let path = get_blocks_path(directory, genesis, signed.statement.region);
+        let (actual, expected) = (fs::metadata(&path).map_or(0, |it| it.len()), export.byte_count);
+        ensure!(
+            actual <= expected || has_unfinished_extension,
+            "{} has {actual} bytes, of which the manifest covers only {expected}",
+            path.display()
+        );
     }
     let work_directory = options.work_directory.join("zledger-replay");
+    ensure!(
+        !work_directory.is_symlink(),
+        "{} is a symbolic link; remove it",
+        work_directory.display()
+    );
     let _lock = lock_directory(&work_directory)?;
     let (replayed_bytes, resumed_event_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let total_bytes = manifest.regions.iter().map(|export| export.byte_count).sum();
@@ -126,14 +144,15 @@ pub fn replay_export(
             &get_blocks_path(directory, genesis, region),
             export.byte_count,
         )?;
-        let mut replay =
-            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
+        let (directory, key) = (work_directory.join(&export.region), options.state_key);
+        let mut replay = RegionReplay::open(genesis, export, signed, &file, directory, key)?;
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);
         result.map(|()| replay).map_err(|fault| convert_fault(genesis, region, fault))
     };
-    let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
+    let mut report =
+        ReplayReport { ledger: genesis.id(), has_unfinished_extension, ..Default::default() };
     let regions = run_checks(statements, replay_region, &mut report.findings)?;
     if report.findings.is_empty() {
         check_current_keys(genesis, &regions)?;

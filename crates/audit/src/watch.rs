@@ -6,7 +6,7 @@
 mod region;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{join, join_all};
 use serde::Serialize;
@@ -46,6 +46,8 @@ pub struct RegionReport {
     pub certified_height: Option<u64>,
     /// The number of replicas that signed the pinned chain in this round.
     pub replica_count: usize,
+    /// The members whose alarms or whose statement did not arrive, also for lack of a URL.
+    pub unchecked_replicas: Vec<u8>,
     /// The reason why the region was not checked completely, which is not a finding.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unavailable: Option<String>,
@@ -100,7 +102,8 @@ impl<'a> Round<'a> {
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
-        for alarm in alarms {
+        self.record_unchecked_replicas(&observations, &alarms.reporters);
+        for alarm in alarms.findings {
             match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
                 Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
                     *known = alarm
@@ -116,6 +119,28 @@ impl<'a> Round<'a> {
         if let Some(source) = source.filter(|_| self.findings.is_empty()) {
             let result = self.follow_checkpoints(source, &observations).await;
             self.record_result(source.remote.region, result);
+        }
+    }
+
+    fn record_unchecked_replicas(
+        &mut self,
+        observations: &[Observation<'_>],
+        reporters: &BTreeSet<(RegionId, u8)>,
+    ) {
+        let (genesis, history) = (&self.cluster.genesis, self.cluster.genesis.get_member_history());
+        for (region, report) in genesis.region_ids().zip(&mut self.regions) {
+            let observation = observations.iter().find(|it| it.remote.region == region);
+            for (&index, member) in &history.get_latest(region).members {
+                let has_signed = observation.is_some_and(|it| it.signer_indexes.contains(&index));
+                if !reporters.contains(&(region, index)) || (member.is_voter && !has_signed) {
+                    report.unchecked_replicas.push(index);
+                }
+            }
+            if reporters.iter().all(|it| it.0 != region) {
+                let name = get_region_name(genesis, region);
+                let cause = format!("region {name} did not answer the request for its alarms");
+                report.unavailable.get_or_insert(cause);
+            }
         }
     }
 
@@ -137,7 +162,7 @@ impl<'a> Round<'a> {
             let result = result.and_then(|it| it.check_current_keys().map(|()| it));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
-            report.replica_count = observation.replica_count;
+            report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
             self.next.witnesses[region.index()] = observation.list_pins(observation.statement);
             observations.push(observation);
@@ -218,6 +243,9 @@ impl<'a> Round<'a> {
             remote.read_prefixes(AuditTree::Checkpoints, &[chain.tree.size()], signed_tree).await?;
         if prefixes[0].root != chain.tree.head().root {
             return Err(reject_page("the signed tree has other checkpoints".into()));
+        }
+        if chain.tree.head() == signed_tree {
+            self.next.signed_checkpoints = Some((chain.clone(), source.statement));
         }
         self.next.checkpoints = chain;
         Ok(heads)

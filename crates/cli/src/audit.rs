@@ -8,11 +8,11 @@ mod replay;
 mod watch;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -27,6 +27,7 @@ use crate::escape::{EscapingWriter, Notation, escape_value};
 
 /// Several times the size of the reply to the largest batch.
 const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The exit status after a finding. Any other failure has status 1, and a usage error status 2.
 const FINDING_EXIT_STATUS: i32 = 3;
 /// An auditor may be far from every region, and gains nothing from a quick failover.
@@ -196,10 +197,25 @@ fn create_runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }
 
+/// Opens `path`, or standard input for `-`, after a UTF-8 byte order mark.
 fn open_input(path: &Path) -> Result<Box<dyn BufRead>> {
-    if path == Path::new("-") {
-        return Ok(Box::new(io::stdin().lock()));
+    let mut input: Box<dyn BufRead> = if path == Path::new("-") {
+        Box::new(io::stdin().lock())
+    } else {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        Box::new(BufReader::new(file))
+    };
+    let start = input.fill_buf().with_context(|| format!("cannot read {}", path.display()))?;
+    if start.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
     }
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(Box::new(BufReader::new(file)))
+    Ok(input)
+}
+
+/// Reads all of `input`, which is one document.
+fn read_document(input: impl Read) -> Result<Vec<u8>> {
+    let mut document = Vec::new();
+    let byte_count = input.take(MAX_DOCUMENT_BYTES + 1).read_to_end(&mut document)? as u64;
+    ensure!(byte_count <= MAX_DOCUMENT_BYTES, "the input exceeds {} MiB", MAX_DOCUMENT_BYTES >> 20);
+    Ok(document)
 }

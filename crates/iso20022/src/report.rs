@@ -9,6 +9,8 @@ use crate::xml::XmlWriter;
 use crate::{MessageHeader, PaymentIds, PaymentStatus, StatusReason};
 
 const MAX_INFORMATION_LENGTH: usize = 105;
+/// Starts the explanation of a received payment. The number of the sending bank follows.
+pub(crate) const INCOMING_NOTE_PREFIX: &str = "an incoming payment from bank ";
 
 /// The answer to one message.
 #[derive(Debug)]
@@ -113,8 +115,7 @@ fn write_transaction(
     writer.write_optional_text("OrgnlUETR", ids.uetr.map(String::from).as_deref());
     writer.write_text("TxSts", status.get_code());
     let received = record.as_ref().map(|record| &record.transfer).filter(|_| *is_received);
-    let note =
-        received.map(|it| format!("an incoming payment from bank {}", it.debit_account.bank()));
+    let note = received.map(|it| format!("{INCOMING_NOTE_PREFIX}{}", it.debit_account.bank()));
     match (status.get_reason(), note) {
         (None, Some(note)) => writer.write_text("StsRsnInf/AddtlInf", &note),
         (Some(StatusReason { code, detail }), Some(note)) => {

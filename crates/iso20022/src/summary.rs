@@ -46,13 +46,16 @@ pub struct TransactionSummary {
 #[error("the pacs.002 is not proven for {original_id:?}: {cause}")]
 pub struct ReportMismatch {
     original_id: String,
-    cause: &'static str,
+    cause: String,
 }
 
 impl ReportSummary {
     /// Parses the result of [`StatusReport::encode`](crate::StatusReport::encode).
     pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
-        let document = parse_document(bytes)?;
+        Self::read_document(&parse_document(bytes)?)
+    }
+
+    pub(crate) fn read_document(document: &Element) -> Result<Self, MessageError> {
         let report = document.require_element("FIToFIPmtStsRpt")?;
         let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
         let receipts = report.find_element("SplmtryData/Envlp/Receipts")?.into_iter();
@@ -142,8 +145,8 @@ impl TransactionSummary {
         is_equal.then_some(()).ok_or_else(|| self.report_mismatch("TxSts contradicts its outcome"))
     }
 
-    fn report_mismatch(&self, cause: &'static str) -> ReportMismatch {
-        ReportMismatch { original_id: self.original_id.clone(), cause }
+    pub(crate) fn report_mismatch(&self, cause: &str) -> ReportMismatch {
+        ReportMismatch { original_id: self.original_id.clone(), cause: cause.to_owned() }
     }
 }
 

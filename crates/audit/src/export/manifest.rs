@@ -9,6 +9,9 @@ use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
 use crate::readable::{decode_evidence, get_region_name};
 
 const FILE_NAME: &str = "manifest.json";
+/// The manifest of an unfinished extension. It replaces [`FILE_NAME`] once all blocks are there, so
+/// that an extension that never ends leaves the earlier export usable.
+const EXTENSION_FILE_NAME: &str = "extension.json";
 const VERSION: u8 = 1;
 
 /// The contents and progress of an export.
@@ -54,20 +57,20 @@ impl Manifest {
         directory.join(FILE_NAME)
     }
 
-    /// Returns the manifest in `directory`, and each region's verified statement.
-    pub(crate) fn load(
-        directory: &Path,
-        genesis: &Genesis,
-    ) -> Result<(Self, Vec<SignedStatement>)> {
-        let path = Self::get_path(directory);
-        let manifest: Self = zledger_config::read_json(&path)?;
+    pub(crate) fn get_extension_path(directory: &Path) -> PathBuf {
+        directory.join(EXTENSION_FILE_NAME)
+    }
+
+    /// Returns the manifest at `path`, and each region's verified statement.
+    pub(crate) fn load(path: &Path, genesis: &Genesis) -> Result<(Self, Vec<SignedStatement>)> {
+        let manifest: Self = zledger_config::read_json(path)?;
         let statements =
             manifest.verify(genesis).with_context(|| format!("{} is invalid", path.display()))?;
         Ok((manifest, statements))
     }
 
-    pub(crate) fn save(&self, directory: &Path) -> Result<()> {
-        Ok(zledger_config::write_json(&Self::get_path(directory), self)?)
+    pub(crate) fn save(&self, path: &Path) -> Result<()> {
+        Ok(zledger_config::write_json(path, self)?)
     }
 
     fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedStatement>> {

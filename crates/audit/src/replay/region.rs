@@ -10,17 +10,20 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedStatement, Statement};
 
 use super::accounts::Account;
+use super::authenticator::{Authenticator, StateKey};
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
 use super::{Fault, ReplayOptions, require_rule};
 use crate::RegionExport;
-use crate::record_file::{RecordFile, add_path, flatten_lists};
+use crate::record_file::{PREFIX_BYTES, RecordFile, add_path, flatten_lists};
 
 const STATE_FILE_NAME: &str = "state";
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
+const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
 
-/// The first record of the state file. Chunks of accounts follow it.
+/// The first record of the state file. Chunks of accounts follow it, and then the file's
+/// authentication code.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -32,6 +35,8 @@ pub struct RegionState {
     /// Whether all checks of this region alone have passed, and the accounts were freed.
     is_complete: bool,
     spill_lengths: Vec<u64>,
+    /// See [`RegionReplay::compute_file_codes`].
+    file_codes: Vec<[u8; 16]>,
 }
 
 impl Format for RegionState {
@@ -47,35 +52,47 @@ pub struct RegionReplay {
     pub spill: Spill,
     pub statement: SignedStatement,
     directory: PathBuf,
+    key: StateKey,
+    /// One for each item of `state.file_codes`.
+    authenticators: Vec<Authenticator>,
 }
 
 impl RegionReplay {
-    /// Resumes from the state in `directory`, or starts at the first block.
+    /// Resumes from the state in `directory` if it was saved with `key`, from the same `blocks`,
+    /// and is intact. Otherwise it starts at the first block.
     pub fn open(
         genesis: &Genesis,
         export: &RegionExport,
         statement: SignedStatement,
+        blocks: &RecordFile,
         directory: PathBuf,
+        key: StateKey,
     ) -> io::Result<Self> {
-        fs::create_dir_all(&directory).map_err(|error| add_path(&directory, error))?;
-        let path = directory.join(STATE_FILE_NAME);
-        let saved = path.try_exists()?.then(|| load_state(&path)).transpose()?.flatten();
-        let state = match saved.filter(|state| state.export == *export) {
-            Some(state) => state,
-            None => {
-                _ = fs::remove_file(&path);
-                RegionState {
-                    export: export.clone(),
-                    machine: Machine::new(genesis, statement.statement.region),
-                    account_count: 0,
-                    offset: 0,
-                    is_complete: false,
-                    spill_lengths: Vec::new(),
-                }
-            }
+        let open_files = |state: RegionState| -> io::Result<Self> {
+            let mut spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
+            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 1];
+            Ok(Self { state, spill, statement, directory: directory.clone(), key, authenticators })
         };
-        let spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
-        Ok(Self { state, spill, statement, directory })
+        if let Ok(Some(state)) = load_state(&directory.join(STATE_FILE_NAME), &key)
+            && state.export == *export
+            && has_only_regular_files(&directory)?
+            && let Ok(mut replay) = open_files(state)
+            && replay.compute_file_codes(blocks)? == replay.state.file_codes
+        {
+            return Ok(replay);
+        }
+        let removal =
+            fs::symlink_metadata(&directory).map_or(Ok(()), |_| fs::remove_dir_all(&directory));
+        removal.and_then(|()| fs::create_dir(&directory)).map_err(|it| add_path(&directory, it))?;
+        open_files(RegionState {
+            export: export.clone(),
+            machine: Machine::new(genesis, statement.statement.region),
+            account_count: 0,
+            offset: 0,
+            is_complete: false,
+            spill_lengths: Vec::new(),
+            file_codes: Vec::new(),
+        })
     }
 
     /// Calls `report_bytes` with the size of each page, and stops if that breaks.
@@ -97,7 +114,7 @@ impl RegionReplay {
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
                 let is_interrupted = report_bytes(page.end_offset - start).is_break();
                 if is_interrupted || save_time.elapsed() >= options.save_interval {
-                    self.save_state()?;
+                    self.save_state(file)?;
                     save_time = Instant::now();
                 }
                 if is_interrupted {
@@ -106,10 +123,10 @@ impl RegionReplay {
             }
             Ok(())
         })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end() }
+        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
     }
 
-    fn check_end(&mut self) -> Result<(), Fault> {
+    fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
         let (machine, Statement { blocks, checkpoints, .. }) =
             (&mut self.state.machine, self.statement.statement);
         if machine.headers.head() != blocks {
@@ -134,12 +151,21 @@ impl RegionReplay {
         }
         machine.close_parcels(false, &mut self.spill)?;
         self.state.is_complete = true;
-        Ok(self.save_state()?)
+        Ok(self.save_state(file)?)
     }
 
-    fn save_state(&mut self) -> io::Result<()> {
+    /// Returns the codes of the spill files, which must be synced, and of the replayed `blocks`.
+    fn compute_file_codes(&mut self, blocks: &RecordFile) -> io::Result<Vec<[u8; 16]>> {
+        let files = self.spill.list_files().map(|file| (&*file, file.get_length()));
+        (files.chain([(blocks, self.state.offset)]).zip(&mut self.authenticators))
+            .map(|((file, length), authenticator)| authenticator.compute_code(file, length))
+            .collect()
+    }
+
+    fn save_state(&mut self, blocks: &RecordFile) -> io::Result<()> {
         self.state.machine.keys.close_run(&mut self.spill.keys)?;
         self.state.spill_lengths = self.spill.sync()?;
+        self.state.file_codes = self.compute_file_codes(blocks)?;
         let path = self.directory.join(STATE_FILE_NAME);
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
@@ -148,21 +174,30 @@ impl RegionReplay {
         while accounts.len() > 0 {
             file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
         }
+        let length = file.sync()?;
+        file.append(&Authenticator::new(&self.key).compute_code(&file, length)?)?;
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
 }
 
-/// Returns `None` for a state of version 1, which lacks the send limits. The replay then starts again.
-fn load_state(path: &Path) -> io::Result<Option<RegionState>> {
-    let (file, mut offset) = (RecordFile::open_for_read(path, fs::metadata(path)?.len())?, 0);
-    let record = file.read_record(&mut offset)?;
-    if ProtocolVersion::of_encoding(&record) == ProtocolVersion::V1 {
+/// A directory that came with the export can link to files that must not be truncated.
+fn has_only_regular_files(directory: &Path) -> io::Result<bool> {
+    let mut entries = fs::read_dir(directory)?;
+    entries.try_fold(!directory.is_symlink(), |result, it| Ok(result && it?.file_type()?.is_file()))
+}
+
+/// Returns `None` unless the file was saved with `key`.
+fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
+    let length = fs::metadata(path)?.len();
+    let Some(end) = length.checked_sub(CODE_RECORD_BYTES) else { return Ok(None) };
+    let (file, mut offset, mut code_offset) = (RecordFile::open_for_read(path, length)?, 0, end);
+    if file.read_record(&mut code_offset)? != Authenticator::new(key).compute_code(&file, end)? {
         return Ok(None);
     }
+    let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
-    let accounts =
-        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
+    let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, end));
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
     Ok(Some(state))
 }

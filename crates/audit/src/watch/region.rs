@@ -1,6 +1,7 @@
 //! Checks that all replicas of one region are on one chain with its witnesses.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -18,8 +19,8 @@ pub(super) struct Observation<'a> {
     /// It contains the witnesses, and all that the other replicas showed.
     pub statement: SignedStatement,
     pub head: Option<Arc<CertifiedHead>>,
-    /// The number of replicas that signed a statement.
-    pub replica_count: usize,
+    /// The replicas that signed a statement. Several URLs can lead to one.
+    pub signer_indexes: BTreeSet<u8>,
 }
 
 impl Observation<'_> {
@@ -59,14 +60,14 @@ pub(super) async fn observe_region<'a>(
     let statements = observations.iter().map(|it| Witness::Statement(it.statement));
     let shown: Vec<_> = statements.chain(heads.iter().cloned().map(Witness::Head)).collect();
     let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
-    let replica_count = signers.len();
+    let signer_indexes = observations.iter().map(|it| it.statement.signature.replica).collect();
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
                 // Retires old keys, and covers the heads in the checkpoints of `statement`.
                 update_member_sets(&signers).await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
-                return Ok(Observation { statement, head, replica_count, ..observation });
+                return Ok(Observation { statement, head, signer_indexes, ..observation });
             }
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
@@ -107,5 +108,10 @@ async fn observe_replica<'a>(
     {
         return Err(finding.into());
     }
-    Ok(Observation { remote, statement, head, replica_count: 1 })
+    Ok(Observation {
+        remote,
+        statement,
+        head,
+        signer_indexes: [statement.signature.replica].into(),
+    })
 }

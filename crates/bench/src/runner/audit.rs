@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use zledger_audit::{
-    Cluster, Failure, Finding, ReplayOptions, WatchState, export_history, replay_export, watch_once,
+    ChainCheck, Cluster, Failure, Finding, ReplayOptions, WatchState, export_history,
+    replay_export, watch_once,
 };
 
 use super::Runner;
@@ -99,6 +100,7 @@ impl Runner {
                 work_directory: directory.path().to_owned(),
                 hash_thread_count: NonZeroUsize::MIN,
                 save_interval: Duration::from_hours(1),
+                state_key: rand::random(),
             };
             replay_export(directory.path(), cluster.genesis(), &options, |_, _| {
                 ControlFlow::Continue(())
@@ -129,7 +131,12 @@ impl Runner {
             let receipts = (saved.verify_receipts(cluster.genesis()))
                 .with_context(|| format!("a receipt of {name} is invalid"))?;
             let saved_count = receipts.len();
-            match cluster.check_receipts(receipts).await {
+            let mut check = ChainCheck::new(&cluster);
+            match check
+                .check_receipts(receipts)
+                .await
+                .and_then(|()| Ok(check.require_completion()?))
+            {
                 Ok(()) => receipt_count += saved_count,
                 Err(Failure::Finding(finding)) => self.record_finding(*finding),
                 Err(failure) => omission = Some(format!("{failure:#}")),

@@ -1,15 +1,15 @@
 //! `zledger audit verify-proof`.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use zledger_audit::{ProvenTransfer, verify_proof_document};
+use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document};
 use zledger_client::api::Uuid;
 use zledger_types::Hash;
 
-use super::{MAX_DOCUMENT_BYTES, open_input};
+use super::{open_input, read_document};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -32,7 +32,7 @@ fn parse_root(text: &str) -> Result<Hash, &'static str> {
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
-    let document = serde_json::from_reader(open_input(&arguments.file)?.take(MAX_DOCUMENT_BYTES))
+    let document = parse_document(&read_document(open_input(&arguments.file)?)?)
         .with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;

@@ -89,6 +89,15 @@ fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()>
         )?;
     }
     writeln!(output)?;
-    let mut causes = report.regions.values().filter_map(|region| region.unavailable.as_ref());
-    causes.try_for_each(|cause| writeln!(output, "not checked: {cause}"))
+    for (name, region) in &report.regions {
+        match (&region.unavailable, &region.unchecked_replicas[..]) {
+            (Some(cause), _) => writeln!(output, "not checked: {cause}")?,
+            (None, []) => {}
+            (None, indexes) => writeln!(
+                output,
+                "not checked: replicas {indexes:?} of {name} answered at no URL of the cluster file"
+            )?,
+        }
+    }
+    Ok(())
 }

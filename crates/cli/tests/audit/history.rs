@@ -24,7 +24,10 @@ pub struct Chain {
 
 impl Chain {
     pub fn create_signer(&self, replica: u8) -> Signer {
-        let key = create_key(self.region, replica);
+        let key = match self.genesis.get_member_history().get_latest(self.region).number {
+            0 => create_key(self.region, replica),
+            _ => create_rotated_key(replica),
+        };
         Signer { ledger: self.genesis.id(), region: self.region, replica, key }
     }
 
@@ -39,10 +42,16 @@ impl Chain {
         let first = self.genesis.get_member_history().get_chain(self.region)[0].set.clone();
         let mut set = MemberSet { number: 1, height, ..first };
         for (replica, member) in &mut set.members {
-            member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
+            member.key = (&create_rotated_key(*replica)).into();
         }
         let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
         Arc::new(EndorsedMemberSet { set, signatures })
+    }
+
+    /// Makes the region serve the set of [`Self::retire_keys`], and sign with its keys.
+    pub fn rotate_keys(&mut self, height: u64) {
+        let endorsed = self.retire_keys(height);
+        Arc::make_mut(&mut self.genesis).add_member_set(&endorsed).unwrap();
     }
 
     pub fn build_tree(&self, tree: AuditTree) -> MemoryTree {
@@ -78,6 +87,10 @@ pub fn build_event_tree(block: &ExportedBlock) -> MemoryTree {
 
 fn create_key(region: RegionId, replica: u8) -> SigningKey {
     SigningKey::from_bytes(&[region.0 * REPLICA_COUNT + replica; 32])
+}
+
+fn create_rotated_key(replica: u8) -> SigningKey {
+    SigningKey::from_bytes(&[200 + replica; 32])
 }
 
 /// Ledgers with another `first_bank` have the same keys and another id.

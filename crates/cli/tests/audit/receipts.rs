@@ -190,3 +190,75 @@ fn routes_name_the_parameter_that_is_out_of_range() {
         assert_eq!((problem.status, problem.field.as_deref()), (400, Some(field)), "{route}");
     }
 }
+
+/// The region loses blocks and rotates its keys. Its chain is then shorter, or has grown again.
+#[test]
+fn key_rotation_does_not_hide_lost_blocks() {
+    let histories =
+        [("rollback", execute_rounds(4)), ("fork", execute_forked_rounds(create_genesis(1), 9))];
+    for (kind, mut chains) in histories {
+        let servers = start_with_receipts();
+        let (watch, export) = ("watch --state state --once", "export --output export");
+        servers.run_audit(watch).expect_success();
+        servers.run_audit(export).expect_success();
+        chains[0].rotate_keys(16);
+        servers.serve_chains(&chains[..1]);
+        for (run, evidence_name) in [
+            (verify_receipts(&servers, ""), "evidence"),
+            (servers.run_audit(watch), "state.evidence.json"),
+            (servers.run_audit(export), "export/evidence.json"),
+        ] {
+            run.expect_findings(&["sg"], kind, "key was retired");
+            servers.verify_evidence(evidence_name).expect_findings(
+                &["sg"],
+                kind,
+                "key was retired",
+            );
+        }
+    }
+}
+
+#[test]
+fn retired_key_is_never_accepted_for_a_block_of_the_chain() {
+    let servers = start_with_receipts();
+    servers.edit_region(SG, |served| served.chain.rotate_keys(16));
+    verify_receipts(&servers, "").expect_error("the receipt is invalid");
+    assert!(!servers.get_path("evidence").exists());
+}
+
+#[test]
+fn receipt_is_neither_valid_nor_invalid_without_the_member_sets_of_its_region() {
+    let servers = start_with_receipts();
+    servers.edit_region(SG, |served| served.refuses_member_sets = true);
+    let run = verify_receipts(&servers, "--timeout 1");
+    run.expect_error("region sg did not answer");
+    assert_eq!(run.stdout, "");
+}
+
+#[test]
+fn unreachable_region_does_not_stop_the_check_of_another() {
+    let servers = start_with_receipts();
+    let (client, id) = (servers.create_client(), create_id(6, 0));
+    let reply = servers.runtime.block_on(client.get_transfer("fra", id.into(), None)).unwrap();
+    let replies = std::fs::read_to_string(servers.get_path("replies")).unwrap();
+    std::fs::write(servers.get_path("replies"), format!("{replies}{}", json!(reply))).unwrap();
+    servers.edit_region(SG, |served| served.has_quorum = false);
+    let run = verify_receipts(&servers, "");
+    run.expect_error("region sg did not answer");
+    assert!(run.stdout.lines().count() == 1 && run.stdout.contains("fra:1:1"), "{run:?}");
+
+    servers.edit_region(SG, |served| served.refuses_member_sets = true);
+    servers.serve_chains(&execute_rounds(5)[1..2]);
+    verify_receipts(&servers, "").expect_findings(&["fra"], "rollback", &id.to_string());
+}
+
+#[test]
+fn evidence_file_with_an_added_member_is_invalid() {
+    let servers = start_with_receipts();
+    servers.serve_chains(&execute_rounds(5));
+    verify_receipts(&servers, "");
+    let mut document: serde_json::Value = read_json(&servers.get_path("evidence")).unwrap();
+    document["lost_amount"] = "9".into();
+    write_json(&servers.get_path("evidence"), &document).unwrap();
+    servers.verify_evidence("evidence").expect_error("`lost_amount` is unknown");
+}

@@ -281,7 +281,12 @@ fn export_resumes_and_extends_only_the_same_chain() {
     servers.serve_chains(&chains);
     servers.edit_region(FRA, |served| served.max_page_start = 22);
     servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region fra did not answer");
-    servers.run_audit(REPLAY).expect_error("blocks; run it again");
+    let report = servers.run_audit(REPLAY).expect_success();
+    assert_eq!(report["event_count"], count_events(&execute_rounds(4)));
+    assert_eq!(report["has_unfinished_extension"], true);
+    servers.run_audit(&format!("{EXPORT}-new --timeout 1")).expect_error("fra did not answer");
+    let run = servers.run_audit("replay export-new --trust-root trust-root.json");
+    run.expect_error("blocks; run it again");
 
     // Blocks that are already exported are not read again.
     servers.serve_chains(&chains);
@@ -313,6 +318,7 @@ fn replay_resumes_after_every_page() {
             work_directory: servers.get_path("work"),
             hash_thread_count: NonZeroUsize::new(3).unwrap(),
             save_interval: Duration::MAX,
+            state_key: [1; 16],
         };
         let replay_one_page = |_| {
             let stop = |_, _| ControlFlow::Break(());
@@ -335,4 +341,67 @@ fn truncated_export_and_other_trust_root_are_errors() {
     servers.run_audit("replay export --trust-root other").expect_error("the trust root's id is");
     std::fs::write(servers.get_path("export/va.blocks"), b"short").unwrap();
     servers.run_audit(REPLAY).expect_error("va.blocks: the file has 5 bytes");
+}
+
+#[test]
+fn bytes_after_the_end_of_an_export_are_an_error() {
+    let servers = Servers::start(execute_rounds(2));
+    servers.run_audit(EXPORT).expect_success();
+    edit_file(&servers, "export/sg.blocks", |bytes| bytes.extend_from_within(..));
+    servers.run_audit(REPLAY).expect_error("the manifest covers only");
+}
+
+fn edit_file(servers: &Servers, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = std::fs::read(servers.get_path(name)).unwrap();
+    edit(&mut bytes);
+    std::fs::write(servers.get_path(name), bytes).unwrap();
+}
+
+/// Leaves the state of a replay that has completed `sg` and `fra` in the export.
+fn save_replay_state(servers: &Servers) {
+    let (path, moved_path) = (servers.get_path("export/va.blocks"), servers.get_path("va.blocks"));
+    std::fs::rename(&path, &moved_path).unwrap();
+    servers.run_audit(REPLAY).expect_error("va.blocks");
+    std::fs::rename(&moved_path, &path).unwrap();
+}
+
+#[test]
+fn saved_state_does_not_verify_changed_blocks() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    save_replay_state(&servers);
+    edit_file(&servers, "export/sg.blocks", |bytes| *bytes.last_mut().unwrap() ^= 1);
+    servers.run_audit(REPLAY).expect_findings(&["sg"], "hash_mismatch", "");
+}
+
+#[test]
+fn replay_starts_again_unless_the_state_is_its_own_and_intact() {
+    let chains = execute_rounds(4);
+    let servers = Servers::start(chains.clone());
+    servers.run_audit(EXPORT).expect_success();
+    let heads_name = "export/zledger-replay/sg/heads";
+    let (heads_path, other_path) = (servers.get_path(heads_name), servers.get_path("other"));
+    let link_heads = || {
+        std::fs::rename(&heads_path, &other_path).unwrap();
+        edit_file(&servers, "other", |bytes| bytes.extend(b"tail"));
+        std::os::unix::fs::symlink(&other_path, &heads_path).unwrap();
+    };
+    let cases: [(&dyn Fn(), &[Chain]); _] = [
+        (&|| {}, &chains[..2]),
+        (&|| std::fs::remove_file(&heads_path).unwrap(), &chains[1..2]),
+        (&|| edit_file(&servers, heads_name, |bytes| bytes[40] ^= 1), &chains[1..2]),
+        (
+            &|| edit_file(&servers, "export/zledger-replay/sg/state", |it| it[400] ^= 1),
+            &chains[1..2],
+        ),
+        (&link_heads, &chains[1..2]),
+        (&|| std::fs::remove_dir_all(servers.get_path("user-state")).unwrap(), &[]),
+    ];
+    for (index, (edit, resumed_chains)) in cases.into_iter().enumerate() {
+        save_replay_state(&servers);
+        edit();
+        let report = servers.run_audit(REPLAY).expect_success();
+        assert_eq!(report["resumed_event_count"], count_events(resumed_chains), "case {index}");
+    }
+    assert!(std::fs::read(other_path).unwrap().ends_with(b"tail"));
 }

@@ -435,6 +435,7 @@ impl Servers {
         let mut zledger = Command::new(env!("CARGO_BIN_EXE_zledger"));
         zledger
             .current_dir(self.directory.path())
+            .env("XDG_STATE_HOME", self.get_path("user-state"))
             .arg("audit")
             .args(arguments.split(' '))
             .arg("--json");

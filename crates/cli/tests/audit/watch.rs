@@ -266,6 +266,10 @@ fn alarm_convicts_the_accused_only_with_valid_evidence() {
     raise_alarm(get_head(execute_forked_rounds(create_genesis(1), 6)));
     expect_findings(&servers, &["sg"], "fork", "cannot be on one chain");
     servers.verify_evidence("alarm").expect_findings(&["sg"], "fork", "");
+
+    let alarm = fs::read_to_string(servers.get_path("alarm")).unwrap();
+    fs::write(servers.get_path("alarm"), alarm.replace("\"fork\"", "\"rollback\"")).unwrap();
+    servers.verify_evidence("alarm").expect_error("`kind` is \"rollback\"");
 }
 
 /// An honest region raises these, so they are no invalid replies.
@@ -323,4 +327,66 @@ fn key_that_another_region_knows_as_retired_is_refused() {
     // The answers of `sg` then arrive before the set does.
     let _listener = make_first_replica_hang(&servers);
     run_watch(&servers, "--timeout 2").expect_findings(&["sg"], "invalid_reply", "");
+}
+
+#[test]
+fn damaged_checkpoints_in_the_state_file_are_refused_and_accuse_no_region() {
+    let servers = start_and_pin(6);
+    let state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
+    let checkpoint = Checkpoint { time_ms: 1, ..execute_rounds(6)[0].checkpoints[5].clone() };
+    for (pointer, value) in [
+        ("/checkpoint_tree/subtree_roots/0", json!(Hash::default())),
+        ("/last_checkpoint", json!(BASE64_STANDARD.encode(checkpoint.encode()))),
+        ("/last_checkpoint", Value::Null),
+        ("/previous_checkpoint_tree/subtree_roots/1", json!(Hash::default())),
+        (
+            "/previous_checkpoint_tree",
+            json!({"size": u64::MAX, "subtree_roots": vec![Hash::default(); 64]}),
+        ),
+        ("/witnesses", json!({})),
+    ] {
+        let mut damaged = state.clone();
+        *damaged.pointer_mut(pointer).unwrap() = value;
+        write_json(&servers.get_path("state"), &damaged).unwrap();
+        run_watch(&servers, "").expect_error("the watch state in state is invalid");
+    }
+}
+
+#[test]
+fn state_file_of_version_1_keeps_its_pins() {
+    let servers = start_and_pin(6);
+    let mut state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
+    state["version"] = 1.into();
+    state.as_object_mut().unwrap().remove("previous_checkpoint_tree");
+    write_json(&servers.get_path("state"), &state).unwrap();
+    servers.serve_chains(&execute_rounds(5));
+    expect_findings(&servers, &NAMES, "rollback", "later signed");
+    servers.serve_chains(&execute_rounds(8));
+    assert_eq!(run_watch(&servers, "").expect_success()["checkpoint"], 8);
+}
+
+#[test]
+fn state_file_of_an_incomplete_round_is_valid() {
+    let servers = start_and_pin(2);
+    servers.serve_chains(&execute_rounds(9));
+    (0..3).for_each(|it| servers.edit_region(RegionId(it), |served| served.max_page_start = 3));
+    run_watch(&servers, "--timeout 1").expect_error("were not checked");
+    servers.serve_chains(&execute_rounds(9));
+    assert_eq!(run_watch(&servers, "").expect_success()["checkpoint"], 9);
+}
+
+#[test]
+fn replica_that_no_url_leads_to_is_named() {
+    let servers = start_and_pin(2);
+    let path = servers.get_path("cluster.json");
+    let mut file = ClusterFile::load(&path).unwrap();
+    let replicas = &mut file.regions.get_mut("fra").unwrap().replicas;
+    replicas[2].url = replicas[0].url.clone();
+    file.save(&path).unwrap();
+    let regions = &run_watch(&servers, "").expect_success()["regions"];
+    assert_eq!(regions["fra"]["replica_count"], 2);
+    assert_eq!(
+        NAMES.map(|it| &regions[it]["unchecked_replicas"]),
+        [&json!([]), &json!([2]), &json!([])]
+    );
 }

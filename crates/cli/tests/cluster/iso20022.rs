@@ -4,6 +4,7 @@ mod new_bank;
 pub mod payment;
 mod queries;
 mod resends;
+mod saved_reports;
 mod semantics;
 mod statements;
 
