@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Administration, EndorsedMemberSet, Genesis, Hash};
+use zledger_types::{Administration, EndorsedMemberSet, Genesis, Hash, ReplicaSignature};
 
 use crate::error::ConfigError;
 use crate::files::{read_json, write_json};
@@ -19,6 +19,9 @@ pub struct ListingRecord {
     pub is_enforced: bool,
     /// The region's member sets from number 1 on.
     pub member_sets: Vec<Arc<EndorsedMemberSet>>,
+    /// The listed key's signature of the TLS certificate, which identifies the replica even if the
+    /// key is lost.
+    pub certificate_signature: Option<ReplicaSignature>,
 }
 
 impl ListingRecord {
@@ -30,6 +33,7 @@ impl ListingRecord {
             ledger: genesis.id(),
             is_enforced: Administration::new(genesis).is_listing_enforced(),
             member_sets: Vec::new(),
+            certificate_signature: None,
         }))
     }
 

@@ -7,7 +7,8 @@ use zledger_consensus::WriteBatch;
 use zledger_types::{Lane, Now, RegionId};
 
 use crate::{
-    CallInput, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, SnapshotJob,
+    CallInput, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, Reachability,
+    SnapshotJob,
 };
 
 /// A state machine with one input queue. An error from either method stops the replica: the
@@ -41,6 +42,15 @@ pub trait Ports {
 
     /// Replaces the rejoin marker, which must survive a process crash but not a reboot.
     fn store_marker(&self, marker: &[u8]) -> io::Result<()>;
+
+    /// Tests the path to a region, also on a follower. A driver whose faults always affect whole
+    /// regions needs neither this nor [`Self::get_reachability`].
+    fn probe_region(&self, _region: RegionId) {}
+
+    /// Returns what the session with a region shows, or else its recent probes.
+    fn get_reachability(&self, _region: RegionId) -> Reachability {
+        Reachability::None
+    }
 
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;

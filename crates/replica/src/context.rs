@@ -29,6 +29,10 @@ pub(crate) struct Context {
     pub keys: SigningKeys,
     /// While suspended, the replicas that sent consensus messages. Its own state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
+    /// Whether another replica has shown a member set that removes this one.
+    pub is_removed: AtomicBool,
+    /// Whether the pending member set has waited for longer than a healthy region needs.
+    pub is_endorsement_overdue: AtomicBool,
     pub peer_versions: PeerVersions,
     pub cluster_id: ClusterId,
     pub settings: Settings,

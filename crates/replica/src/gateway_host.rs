@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_merkle::prove_range;
@@ -40,6 +41,8 @@ pub enum GatewayInput {
     Wan(RegionId, WanInput),
     /// Sends a message to the region's leader, by any route. It may be lost.
     Route(RegionId, Lane, RoutedMessage),
+    /// Asks for a reply, which shows that the actor is not stalled.
+    Ping(oneshot::Sender<()>),
 }
 
 /// An event of the transport between regions.
@@ -281,6 +284,7 @@ impl Actor for GatewayHost {
                 self.handle_view(view, ports)?;
             }
             GatewayInput::Head(head, view, _) => self.handle_head(*head, view, ports)?,
+            GatewayInput::Ping(reply) => _ = reply.send(()),
             GatewayInput::Seal(message) => self.handle_seal_message(message, ports)?,
             GatewayInput::Wan(region, input) => self.handle_wan(region, input, ports.now()),
             GatewayInput::Route(region, lane, message) => {

@@ -14,6 +14,8 @@ use zledger_types::{
     Now, Outcome, Reference, Request, StatusChange, StorageStatus, Transfer,
 };
 
+use crate::node::Resource;
+
 /// The time constant with which a write stops counting as recent.
 const RECENT_SECONDS: f64 = 3600.0;
 /// The disk space of a write without text: its log entry, result, hashes and index entries.
@@ -246,6 +248,23 @@ impl Limiter {
             true => Ok(()),
             false => Err(describe_refusal(bank, usage, &state.administration.bank_limits)),
         }
+    }
+
+    /// Returns the disk space and the memory.
+    pub fn measure_resources(&self, now: Now) -> [Resource; 2] {
+        let (state, mut resources) = (self.0.lock(), [Resource::default(); 2]);
+        resources[1].is_short = state.is_low_on_memory();
+        let banks = state.banks.keys().copied().chain([BankId::TREASURY]);
+        for usage in banks.flat_map(|bank| state.list_recent_usage(bank, now)) {
+            let resource = match usage.limit {
+                Limit::DiskSpace => &mut resources[0],
+                Limit::Memory => &mut resources[1],
+                _ => continue,
+            };
+            resource.is_short |= usage.used >= usage.capacity;
+            resource.allowance_bytes = usage.capacity;
+        }
+        resources
     }
 
     pub fn get_peak_rate(&self, bank: BankId) -> u64 {

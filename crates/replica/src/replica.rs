@@ -102,6 +102,8 @@ impl<P: Ports> Replica<P> {
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
             cluster_id: Default::default(),
+            is_removed: false.into(),
+            is_endorsement_overdue: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,

@@ -9,7 +9,8 @@ use rustls::pki_types::CertificateDer;
 use zledger_config::{ListingRecord, ServerConfig, load_certificates, load_signing_keys};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Genesis, Listing, MemberSet, Membership, RegionId, ReplicaProof, Signer, SigningKey,
+    Genesis, Listing, MemberHistory, MemberSet, Membership, PublicKey, RegionId, ReplicaProof,
+    Signer, SigningKey,
 };
 
 pub(crate) struct Authenticator {
@@ -26,6 +27,8 @@ struct State {
     membership: Arc<Membership>,
     record: ListingRecord,
     saved_record: ListingRecord,
+    /// The executed sets of all regions, and their successors from other replicas' proofs.
+    announced: Arc<MemberHistory>,
 }
 
 impl Authenticator {
@@ -38,6 +41,7 @@ impl Authenticator {
         let state = Mutex::new(State {
             keys: load_signing_keys(&config.signing_key)?,
             membership: Arc::new(Membership::new(&genesis, signer.region)),
+            announced: Arc::new(Membership::new(&genesis, signer.region).history),
             saved_record: record.clone(),
             record,
         });
@@ -45,11 +49,31 @@ impl Authenticator {
         Ok(Self { genesis, signer, certificate, state })
     }
 
-    /// Returns the encoded proof for this replica's certificate.
-    pub fn create_proof(&self) -> Vec<u8> {
-        let State { keys, record, .. } = self.lock_state().clone();
+    /// Returns the encoded proof for this replica's certificate. It includes the known sets of
+    /// `other_region`.
+    pub fn create_proof(&self, other_region: Option<RegionId>) -> Vec<u8> {
+        let State { keys, record, announced, .. } = self.lock_state().clone();
         let signers = keys.into_iter().map(|key| Signer { key, ..Signer::clone(&self.signer) });
-        ReplicaProof::new(&Vec::from_iter(signers), &self.certificate, record.member_sets).encode()
+        let mut sets = record.member_sets;
+        sets.extend(other_region.iter().flat_map(|&it| announced.get_chain(it)).skip(1).cloned());
+        let proof = ReplicaProof::new(&Vec::from_iter(signers), &self.certificate, sets);
+        proof.with_signature(record.certificate_signature).encode()
+    }
+
+    /// Keeps the member sets of an encoded `proof`. They prove themselves, whoever sent them.
+    pub fn add_announced_sets(&self, proof: &[u8]) {
+        let Ok(proof) = ReplicaProof::decode(proof) else { return };
+        let known = self.get_announced_sets();
+        let extended = proof.extend_history(MemberHistory::clone(&known));
+        let mut state = self.lock_state();
+        // After a concurrent update, the sender's next proof adds them.
+        if extended != *known && Arc::ptr_eq(&state.announced, &known) {
+            state.announced = Arc::new(extended);
+        }
+    }
+
+    pub fn get_announced_sets(&self) -> Arc<MemberHistory> {
+        self.lock_state().announced.clone()
     }
 
     /// Checks the encoded `proof` of the replica that `certificate` names. A peer of protocol
@@ -71,9 +95,11 @@ impl Authenticator {
         }
     }
 
-    /// Returns the latest recorded member set, unless that is the one of the trust root.
-    pub fn get_recorded_set(&self) -> Option<MemberSet> {
-        self.lock_state().record.member_sets.last().map(|endorsed| endorsed.set.clone())
+    /// Returns the region's recorded member sets, from that of the trust root on.
+    pub fn list_recorded_sets(&self) -> Vec<MemberSet> {
+        let State { membership, record, .. } = &*self.lock_state();
+        let initial = &membership.history.get_chain(membership.region)[..1];
+        initial.iter().chain(&record.member_sets).map(|endorsed| endorsed.set.clone()).collect()
     }
 
     pub fn set_keys(&self, keys: &[SigningKey]) {
@@ -88,6 +114,19 @@ impl Authenticator {
             state.record.member_sets = executed_sets.to_vec();
         }
         state.record.is_enforced |= is_enforced;
+        let latest = state.record.member_sets.last().map_or(membership.get_current(), |it| &it.set);
+        let listed_key = latest.members.get(&self.signer.replica).map(|member| member.key);
+        let key = state.keys.iter().find(|&key| Some(PublicKey::from(key)) == listed_key);
+        if let Some(key) = key.filter(|_| state.record.is_enforced).cloned() {
+            let signer = Signer { key, ..Signer::clone(&self.signer) };
+            let signature = ReplicaProof::sign_certificate(&signer, &self.certificate);
+            state.record.certificate_signature = Some(signature);
+        }
+        let mut announced = membership.history.clone();
+        state.announced.list_endorsed().for_each(|set| _ = announced.insert(set));
+        if announced != *state.announced {
+            state.announced = Arc::new(announced);
+        }
         state.membership = membership;
     }
 

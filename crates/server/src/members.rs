@@ -28,8 +28,8 @@ const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
-    /// The set that is stored next to the keys. A replica that repairs its log has executed none.
-    recorded_set: Option<MemberSet>,
+    /// The sets that are stored next to the keys. A replica that repairs its log has executed none.
+    recorded_sets: Vec<MemberSet>,
     /// From the configuration file, by index.
     configured: Vec<SocketAddr>,
     /// The replicas that have connected, and the address that each announced.
@@ -41,7 +41,7 @@ impl PeerDirectory {
         let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
         Self {
             membership: Arc::new(membership),
-            recorded_set: None,
+            recorded_sets: Vec::new(),
             configured,
             announced: BTreeMap::new(),
         }
@@ -49,6 +49,7 @@ impl PeerDirectory {
 
     pub fn is_retired(&self, replica: u8) -> bool {
         self.membership.history.is_retired(self.membership.region, replica)
+            || is_in_removed_majority(self.recorded_sets.iter(), replica)
     }
 
     pub fn check_not_retired(&self, replica: u8) -> io::Result<()> {
@@ -71,18 +72,37 @@ impl PeerDirectory {
         self.announced.insert(replica, address) != Some(address)
     }
 
-    /// Returns the address of `replica` if it is to be dialled.
+    /// Returns the address of `replica` if it is to be dialled. The one that it announces outranks
+    /// the recorded one, which an operator may have corrected since.
     pub fn get_address(&self, replica: u8) -> Option<SocketAddr> {
         let sets = [self.membership.get_current(), self.membership.get_signing_set(LATEST_HEIGHT)];
-        let member =
-            sets.into_iter().chain(&self.recorded_set).find_map(|set| set.members.get(&replica));
+        let member = sets
+            .into_iter()
+            .chain(self.recorded_sets.last())
+            .find_map(|set| set.members.get(&replica));
         let announced = self.announced.get(&replica);
         if self.is_retired(replica) || (member.is_none() && announced.is_none()) {
             return None;
         }
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
-        self.configured.get(usize::from(replica)).copied().or_else(recorded).or_else(|| *announced?)
+        self.configured.get(usize::from(replica)).copied().or_else(|| *announced?).or_else(recorded)
     }
+}
+
+/// Returns whether `replica` and others that the last of `sets` lacks are a majority of an earlier
+/// one. On old disks they elect a leader, which a member would follow until it has executed their
+/// removal. Fewer cannot, and a rolled-back region needs them to record its alarm.
+fn is_in_removed_majority<'a>(
+    mut sets: impl DoubleEndedIterator<Item = &'a MemberSet>,
+    replica: u8,
+) -> bool {
+    let Some(latest) = sets.next_back() else { return false };
+    let is_removed = |replica: &u8| !latest.members.contains_key(replica);
+    is_removed(&replica)
+        && sets.any(|set| {
+            set.members.contains_key(&replica)
+                && set.list_voters().filter(is_removed).count() >= set.get_majority()
+        })
 }
 
 /// The signing key file.
@@ -141,7 +161,7 @@ impl MemberFollower {
 
     /// Polls, so that executing a block wakes nothing for it.
     async fn run(self) {
-        let (mut applied, mut erase_at) = (None, None);
+        let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
         loop {
             let (state, now) = (self.get_state(), tokio::time::Instant::now());
             let is_current =
@@ -149,6 +169,10 @@ impl MemberFollower {
             if !applied.as_ref().is_some_and(is_current) {
                 self.apply_state(&state);
                 (applied, erase_at) = (Some(state), Some(now));
+            }
+            let sets = self.authenticator.get_announced_sets();
+            if !applied_sets.replace(sets.clone()).is_some_and(|it| Arc::ptr_eq(&it, &sets)) {
+                self.apply_announced_sets(&sets);
             }
             if erase_at.take_if(|time| *time <= now).is_some()
                 && let Err(error) = tokio::task::block_in_place(|| self.update_files())
@@ -173,17 +197,24 @@ impl MemberFollower {
     /// Each update of a transport makes it check the proofs of its connections again.
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
-        let recorded_set = self.authenticator.get_recorded_set();
+        let recorded_sets = self.authenticator.list_recorded_sets();
         self.peers.send_modify(|directory| {
-            (directory.membership, directory.recorded_set) = (membership.clone(), recorded_set);
+            (directory.membership, directory.recorded_sets) = (membership.clone(), recorded_sets);
         });
+        self.apply_announced_sets(&self.authenticator.get_announced_sets());
+    }
+
+    /// The chain gets another region's sets only from its leader, which may be listed in none of the
+    /// executed ones. And the chain of a removed replica may never get its removal.
+    fn apply_announced_sets(&self, history: &MemberHistory) {
+        let own_sets = history.get_chain(self.service.get_membership().region);
+        if is_in_removed_majority(own_sets.iter().map(|it| &it.set), self.config.replica) {
+            self.service.mark_removed();
+        }
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
-                let directory = build_directory(
-                    &membership.history,
-                    (region, &remote.name),
-                    &remote.wan_addresses,
-                );
+                let directory =
+                    build_directory(history, (region, &remote.name), &remote.wan_addresses);
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -215,6 +246,23 @@ mod tests {
     use zledger_types::{EndorsedMemberSet, Member, Region, Signer};
 
     use super::*;
+
+    #[test]
+    fn removed_majority_is_refused_before_its_removal_is_executed() {
+        let replica_keys =
+            (0..3).map(|seed| (&SigningKey::from_bytes(&[seed; 32])).into()).collect();
+        let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
+        let membership = Arc::new(Membership::new(&genesis.unwrap(), RegionId(0)));
+        let mut set = membership.get_current().clone();
+        let (recorded_sets, configured, announced) =
+            (vec![set.clone()], Vec::new(), BTreeMap::new());
+        let mut directory = PeerDirectory { membership, recorded_sets, configured, announced };
+        for (removed, expected) in [(0, [false; 4]), (1, [true, true, false, false])] {
+            set.members.remove(&removed);
+            directory.recorded_sets.push(set.clone());
+            assert_eq!([0, 1, 2, 3].map(|replica| directory.is_retired(replica)), expected);
+        }
+    }
 
     #[test]
     fn directory_has_the_recorded_address_of_a_replacement_and_retires_its_predecessor() {

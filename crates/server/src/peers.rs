@@ -4,7 +4,8 @@
 //! dialler yet can answer it. A message above the protocol version of the handshake is not sent.
 //!
 //! From protocol version 2 on, the dialler's second frame is its [`ReplicaProof`], and the acceptor
-//! answers with its own once it has accepted that.
+//! answers with its own once it has accepted that. A removed replica gets that answer too before
+//! the connection is closed, and so learns of its removal.
 //!
 //! [`ReplicaProof`]: zledger_types::ReplicaProof
 
@@ -81,9 +82,13 @@ struct PeerIdentity {
 }
 
 impl PeerIdentity {
+    fn find_listing(&self, authenticator: &Authenticator) -> Listing {
+        authenticator.find_listing((self.region, self.replica), &self.certificate, &self.proof)
+    }
+
     fn check_listing(&self, authenticator: &Authenticator) -> io::Result<()> {
-        let Self { region, replica, certificate, proof } = self;
-        match authenticator.find_listing((*region, *replica), certificate, proof) {
+        let replica = self.replica;
+        match self.find_listing(authenticator) {
             Listing::Current => Ok(()),
             Listing::Retired | Listing::Unlisted => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,
@@ -99,10 +104,16 @@ impl PeerIdentity {
         mut directory: watch::Receiver<PeerDirectory>,
         authenticator: &Authenticator,
     ) -> io::Result<Infallible> {
+        // The timer is monotonic, so that a jump of the clock closes no connection.
+        let validity = zledger_config::compute_remaining_validity(&self.certificate);
+        let mut expiry = std::pin::pin!(sleep(validity));
         loop {
             directory.borrow_and_update().check_not_retired(self.replica)?;
             self.check_listing(authenticator)?;
-            directory.changed().await.map_err(io::Error::other)?;
+            tokio::select! {
+                result = directory.changed() => result.map_err(io::Error::other)?,
+                () = &mut expiry => return Err(io::Error::other("the peer's certificate has expired")),
+            }
         }
     }
 }
@@ -231,7 +242,11 @@ impl Dialer {
                 _ => {}
             }
             while self.frames.try_recv().is_ok() {}
-            let is_removed = self.directory.borrow().is_removed(self.own_replica);
+            let is_removed = self.directory.borrow().is_removed(self.own_replica)
+                || self
+                    .authenticator
+                    .get_announced_sets()
+                    .is_retired(self.region, self.own_replica);
             sleep(if is_removed { HANDSHAKE_TIMEOUT } else { delay }).await;
         }
     }
@@ -281,13 +296,14 @@ impl Dialer {
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         write_frame(&mut stream, self.announcement.as_bytes()).await?;
         if version >= ProtocolVersion::V2 {
-            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
+            write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
             stream.flush().await?;
             read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
                 let cause = "the peer closed the connection, as it does unless its region lists \
                              this replica's signing key";
                 io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
             })?;
+            self.authenticator.add_announced_sets(&peer.proof);
         }
         peer.check_listing(&self.authenticator)?;
         stream.flush().await.map(|()| (stream, version, peer))
@@ -348,7 +364,10 @@ impl Acceptor {
             Some((region, replica)) if region == self.region.0 => (self.region, replica),
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
-        self.directory.borrow().check_not_retired(replica)?;
+        let check_not_retired = || self.directory.borrow().check_not_retired(replica);
+        if version < ProtocolVersion::V3 {
+            check_not_retired()?;
+        }
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
         let exchange_proofs = async {
@@ -357,9 +376,13 @@ impl Acceptor {
                 return peer.check_listing(&self.authenticator);
             }
             read_frame(&mut stream, &mut peer.proof).await?;
-            peer.check_listing(&self.authenticator)?;
-            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
-            stream.flush().await
+            if check_not_retired().is_ok()
+                || peer.find_listing(&self.authenticator) != Listing::Retired
+            {
+                peer.check_listing(&self.authenticator)?;
+            }
+            write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
+            stream.flush().await.and_then(|()| check_not_retired())
         };
         timeout(HANDSHAKE_TIMEOUT, exchange_proofs).await??;
         let receive_frames = async {

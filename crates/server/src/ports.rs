@@ -11,10 +11,10 @@ use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
 use zledger_replica::{
-    CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, SheddingClass,
-    SnapshotJob, WriteBatch,
+    CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, Reachability,
+    SheddingClass, SnapshotJob, WriteBatch,
 };
-use zledger_types::Now;
+use zledger_types::{Now, RegionId};
 use zledger_wan::Wan;
 
 use crate::marker::MarkerFile;
@@ -133,6 +133,18 @@ impl Ports for ServerPorts {
 
     fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
         self.0.marker.store(marker)
+    }
+
+    fn probe_region(&self, region: RegionId) {
+        self.0.wan.probe_region(region.0);
+    }
+
+    fn get_reachability(&self, region: RegionId) -> Reachability {
+        match self.0.wan.get_reachability(region.0) {
+            zledger_wan::Reachability::None => Reachability::None,
+            zledger_wan::Reachability::Inactive => Reachability::Follower,
+            zledger_wan::Reachability::Active => Reachability::Leader,
+        }
     }
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {

@@ -1,6 +1,7 @@
 //! The adapter between the gateway and the QUIC transport.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::runtime::Runtime;
@@ -76,7 +77,19 @@ pub(crate) fn start(
 
 impl Authenticate for Authenticator {
     fn create_proof(&self) -> Vec<u8> {
-        Self::create_proof(self)
+        Self::create_proof(self, None)
+    }
+
+    fn create_announcement(&self, region: u8) -> Vec<u8> {
+        Self::create_proof(self, Some(RegionId(region)))
+    }
+
+    fn handle_announcement(&self, proof: &[u8]) {
+        self.add_announced_sets(proof);
+    }
+
+    fn get_remaining_validity(&self, certificate: &[u8]) -> Duration {
+        zledger_config::compute_remaining_validity(certificate)
     }
 
     fn check_proof(

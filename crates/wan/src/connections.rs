@@ -12,6 +12,9 @@ use crate::error::SessionError;
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
 pub(crate) const CONNECTION_COUNT: usize = 3;
+/// The index of a connection that belongs to no session, but [tests the path](crate::reachability).
+/// Endpoints below version 3 refuse it.
+pub(crate) const REACHABILITY_INDEX: usize = CONNECTION_COUNT;
 
 /// Identifies one attempt to establish a session.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -22,6 +25,21 @@ pub(crate) struct AttemptId {
 }
 
 impl AttemptId {
+    pub fn generate(peer: &Peer) -> Self {
+        Self { region: peer.local_region, nonce: rand::random() }
+    }
+
+    pub fn start_connection(
+        self,
+        peer: &Peer,
+        index: usize,
+        target: &PeerReplica,
+    ) -> Result<Connecting, quinn::ConnectError> {
+        let mut config = peer.client_config.clone();
+        config.initial_dst_cid_provider(Arc::new(move || self.encode(index)));
+        peer.endpoint.connect_with(config, target.address, &target.server_name)
+    }
+
     /// Returns the initial QUIC connection id of the attempt's connection number `index`.
     ///
     /// The acceptor reads it before the handshake, when it must choose a congestion controller.
@@ -32,7 +50,7 @@ impl AttemptId {
     pub fn decode(connection_id: &[u8]) -> Option<(Self, usize)> {
         let (&[region, index], nonce) = connection_id.split_first_chunk()?;
         let id = Self { region, nonce: nonce.try_into().ok()? };
-        (usize::from(index) < CONNECTION_COUNT).then_some((id, index.into()))
+        (usize::from(index) <= REACHABILITY_INDEX).then_some((id, index.into()))
     }
 }
 
@@ -52,12 +70,9 @@ impl Connections {
         replica: u8,
         target: &PeerReplica,
     ) -> Result<Self, SessionError> {
-        let id = AttemptId { region: peer.local_region, nonce: rand::random() };
-        let [first, second, third] = std::array::from_fn(|index| {
-            let mut config = peer.client_config.clone();
-            config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
-            peer.endpoint.connect_with(config, target.address, &target.server_name)
-        });
+        let id = AttemptId::generate(peer);
+        let [first, second, third] =
+            std::array::from_fn(|index| id.start_connection(peer, index, target));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
@@ -95,13 +110,14 @@ async fn complete_handshakes(
 
 /// Returns the replica of the peer region that `connections` lead to, and its certificate. All must
 /// have the same one, because only the control connection carries the proof for it.
-fn verify_identity(
+pub(crate) fn verify_identity(
     peer: &Peer,
-    connections: &[Connection; CONNECTION_COUNT],
+    connections: &[Connection],
     expected_replica: Option<u8>,
 ) -> Result<(u8, CertificateDer<'static>), SessionError> {
-    let [first, others @ ..] = connections.each_ref().map(get_certificate);
-    let certificate = first.filter(|first| others.iter().all(|it| it.as_ref() == Some(first)));
+    let mut certificates = connections.iter().map(get_certificate);
+    let first = certificates.next().flatten();
+    let certificate = first.filter(|first| certificates.all(|it| it.as_ref() == Some(first)));
     match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
         (Some((region, replica)), Some(certificate))
             if region == peer.region && expected_replica.is_none_or(|it| it == replica) =>

@@ -74,6 +74,8 @@ pub(crate) enum SessionError {
     Unconsumed,
     #[error("the peer did not respond in time")]
     Timeout,
+    #[error("the peer's certificate has expired")]
+    Expired,
     #[error("a newer session replaced this one")]
     Replaced,
     #[error("the endpoint was deactivated")]
@@ -95,6 +97,7 @@ impl SessionError {
             | Self::Connect(_)
             | Self::Identity { .. }
             | Self::Unlisted(_)
+            | Self::Expired
             | Self::Protocol(_)
             | Self::MessageTooLarge(_)
             | Self::Unconsumed

@@ -14,7 +14,7 @@ use crate::error::SessionError;
 use crate::proof::PeerIdentity;
 
 /// Room for a few thousand member sets.
-const MAX_PROOF_BYTES: usize = 4 << 20;
+pub(crate) const MAX_PROOF_BYTES: usize = 4 << 20;
 
 /// One end's description of itself.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

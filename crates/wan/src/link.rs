@@ -25,7 +25,7 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// All other replicas are dialled at every fourth interval.
 const INTERVALS_PER_SWEEP: u64 = 4;
 /// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
 const MAX_ACCEPTED_ATTEMPTS: usize = 8;
 /// A timer that is later than this shows that the runtime is short of CPU.
@@ -90,13 +90,13 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(
-        peer: Peer,
+        peer: Arc<Peer>,
         incoming: mpsc::Receiver<IncomingAttempt>,
         on_event: EventHandler,
     ) -> (Self, LinkHandle) {
         let handle = LinkHandle::default();
         let link = Self {
-            peer: Arc::new(peer),
+            peer,
             handle: handle.clone(),
             on_event,
             incoming,

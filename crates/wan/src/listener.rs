@@ -3,13 +3,15 @@
 //! Dropping an [`Incoming`] refuses it, at no cost for TLS.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
 use quinn::{Endpoint, Incoming};
 use tokio::sync::{mpsc, watch};
 
-use crate::connections::{AttemptId, CONNECTION_COUNT};
+use crate::connections::{AttemptId, CONNECTION_COUNT, REACHABILITY_INDEX};
 use crate::endpoint::SILENCE_TIMEOUT;
+use crate::reachability::Prober;
 
 /// Complete attempts that may wait for their link's task.
 pub(crate) const MAX_QUEUED_ATTEMPTS: usize = 64;
@@ -27,6 +29,7 @@ struct PartialAttempt {
 pub(crate) async fn run_listener(
     endpoint: Endpoint,
     acceptors: BTreeMap<u8, mpsc::Sender<IncomingAttempt>>,
+    probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     mut activation: watch::Receiver<Option<u64>>,
 ) {
     let mut partial_attempts = VecDeque::new();
@@ -37,8 +40,13 @@ pub(crate) async fn run_listener(
                 Err(_) => return,
             },
             Some(incoming) = endpoint.accept() => {
-                if activation.borrow().is_some()
-                    && let Some((id, index)) = AttemptId::decode(&incoming.orig_dst_cid())
+                let Some((id, index)) = AttemptId::decode(&incoming.orig_dst_cid()) else { continue };
+                let is_active = activation.borrow().is_some();
+                if index == REACHABILITY_INDEX {
+                    if let Some(prober) = probers.get(&id.region) {
+                        prober.clone().accept_connection(incoming, is_active);
+                    }
+                } else if is_active
                     && let Some(acceptor) = acceptors.get(&id.region)
                     && let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming)
                 {

@@ -97,6 +97,13 @@ impl Session {
         if let Some(stream) = confirmation {
             tasks.spawn(local.write(peer.create_proof(connections.get_version()), stream));
         }
+        if let Some(authenticator) = &peer.authenticator {
+            let validity = authenticator.get_remaining_validity(&identity.certificate);
+            tasks.spawn(async move {
+                tokio::time::sleep(validity).await;
+                Err(SessionError::Expired)
+            });
+        }
         let queued_bytes = Arc::<QueuedBytes>::default();
         let outboxes = Lane::ALL.map(|lane| {
             let connection = match lane {

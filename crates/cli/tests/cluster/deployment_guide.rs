@@ -78,9 +78,15 @@ impl Machine {
     }
 }
 
+fn signal_services(services: &[Child], signal: Signal) {
+    for service in services {
+        let pid = Pid::from_raw(service.id().unwrap().try_into().unwrap()).unwrap();
+        kill_process(pid, signal).unwrap();
+    }
+}
+
 async fn stop_service(service: &mut Child) {
-    let pid = Pid::from_raw(service.id().unwrap().try_into().unwrap()).unwrap();
-    kill_process(pid, Signal::TERM).unwrap();
+    signal_services(std::slice::from_ref(service), Signal::TERM);
     assert!(service.wait().await.unwrap().success());
 }
 

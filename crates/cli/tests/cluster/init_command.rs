@@ -38,12 +38,12 @@ fn claim_ports(count: u16) -> (u16, TcpListener) {
 }
 
 /// Returns the example with loopback addresses and directories under `root`, and its ports' claim.
-/// The claim includes the next two ports, for an added replica.
+/// The claim includes the next four ports, for two added replicas.
 pub fn adapt_example(root: &Path) -> (String, TcpListener) {
     let mut deployment = get_example()
         .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
         .replace("/run/zledger", root.join("run").to_str().unwrap());
-    let (first_port, claim) = claim_ports(14);
+    let (first_port, claim) = claim_ports(16);
     let hosts = get_example().split('"').filter(|text| text.ends_with(":7100"));
     for (host, port) in hosts.zip((first_port..).step_by(2)) {
         deployment = deployment.replace(host, &format!("127.0.0.1:{port}"));

@@ -1,5 +1,7 @@
 //! Replicas, keys and leaders change under load. No request fails, and all evidence stays valid.
 
+mod certificates;
+
 use std::cell::{Cell, RefCell};
 use std::fmt::Write;
 use std::time::{Duration, Instant};
@@ -315,4 +317,31 @@ async fn change_needs_a_majority_before_and_after_it() {
     let client = cluster.pin_client("operator", &replicas[0]).with_retries(true);
     assert_eq!(client.get_member_sets("sg").await.unwrap().number, 0);
     cluster.check_invariants().await;
+}
+
+/// Its old disk lacks its removal, and it is a majority of the set there.
+#[tokio::test]
+async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_region() {
+    let cluster =
+        start_cluster(&["sg", "fra"], 1, |options| options.topology.spare_count = 1).await;
+    let removed = ReplicaName::new("sg", 0);
+    cluster.controller.save_disk(&removed).await.unwrap();
+    let url = get_url(&cluster, "sg", 1).await;
+    cluster.run_text(&format!("admin replace-replica sg 0 {url}")).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
+    cluster.controller.kill(&removed).await.unwrap();
+    let config = cluster.load_config(&removed);
+    std::fs::remove_file(config.signing_key.with_file_name("listing-sg-0.json")).unwrap();
+    for entry in std::fs::read_dir(config.runtime_directory).unwrap() {
+        std::fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    cluster.controller.restore_disk(&removed).await.unwrap();
+    wait_until("the replica reports its removal", async || {
+        json!(cluster.get_replica_status(&removed).await).to_string().contains("it was removed")
+    })
+    .await;
+    let client = cluster.pin_client("bank-1", &removed);
+    client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await.unwrap_err();
+    client.get_account(&"sg:1:1".into()).await.unwrap_err();
+    cluster.settle_transfer("fra:1:1", "sg:1:2", 1).await;
 }

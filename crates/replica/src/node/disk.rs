@@ -1,12 +1,10 @@
 //! The node's reactions to the condition of its disk.
 
 use std::io;
-use std::sync::atomic::Ordering;
 
-use zledger_consensus::{DiskOrigin, Status};
+use zledger_consensus::DiskOrigin;
 use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 
-use super::handover::SlowDiskDetector;
 use super::{Node, NodeMessage};
 use crate::Ports;
 use crate::context::Context;
@@ -14,15 +12,9 @@ use crate::health::create_quarantine_error;
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
-/// A new leader hands over if it needs longer than this to execute the blocks that it inherited.
-const MAX_LEADER_REPLAY_US: u64 = 2_000_000;
 
 #[derive(Default)]
 pub(super) struct DiskState {
-    detector: SlowDiskDetector,
-    /// Since when this replica leads without having executed the earlier terms' blocks.
-    replaying_since_us: Option<u64>,
-    has_handed_over_for_replay: bool,
     has_stored_proof: bool,
     next_attestation_us: u64,
 }
@@ -42,17 +34,7 @@ impl Node {
         if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
             health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
         }
-        if status.is_leader && health.is_stopping.load(Ordering::Relaxed) {
-            self.consensus.transfer_leadership();
-        }
         let now_us = ports.now().monotonic_us;
-        if self.disk.detector.observe(&status, now_us) {
-            self.consensus.transfer_leadership();
-            if !self.consensus.get_status().is_leader {
-                tracing::warn!(status.term, "handed over the leadership because the disk is slow");
-            }
-        }
-        self.hand_over_during_replay(&status, now_us);
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
             self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
             if let Some(attestation) = self.prepare_attestation()? {
@@ -81,20 +63,6 @@ impl Node {
                 .update_identity(|identity| identity.unrecorded_attestation.clone_from(&signed))?;
         }
         Ok(signed)
-    }
-
-    /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
-    /// derived data. It hands over only once, because every replica may be in that position.
-    fn hand_over_during_replay(&mut self, status: &Status, now_us: u64) {
-        let disk = &mut self.disk;
-        if self.context.history.get_height() + 1 >= status.term_start_index {
-            disk.replaying_since_us = None;
-        } else if now_us - *disk.replaying_since_us.get_or_insert(now_us) >= MAX_LEADER_REPLAY_US
-            && !disk.has_handed_over_for_replay
-        {
-            self.consensus.transfer_leadership();
-            disk.has_handed_over_for_replay = !self.consensus.get_status().is_leader;
-        }
     }
 
     pub(super) fn attest_disk(&mut self) {

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::{Configuration, MemberMask};
@@ -23,10 +24,11 @@ use crate::Ports;
 
 /// How long a leader tries to hand over to a successor that has yet to be sent all entries.
 const TRANSFER_TIMEOUT_US: u64 = 1_000_000;
+const ENDORSEMENT_OVERDUE_US: u64 = 2_000_000;
 
 /// An operator's request to the node.
 pub enum MembershipInput {
-    /// Asks for the members that are proven, keep up, and reply to the leader after this request.
+    /// Asks for the members that are proven, keep up, can sign, and reply after this request.
     /// Only a leader that accepts writes answers.
     ListCurrent(oneshot::Sender<MemberMask>),
     /// Hands the leadership over to one of these replicas, as the command at the position asks.
@@ -36,6 +38,8 @@ pub enum MembershipInput {
 #[derive(Default)]
 pub(super) struct MembershipState {
     next_poll_us: u64,
+    /// The last time at which no set was pending.
+    pending_since_us: u64,
     /// The number of the pending set, and the valid signatures of it by replica.
     endorsements: (u32, BTreeMap<u8, ReplicaSignature>),
     /// The candidates for the leadership, and the time at which to give up.
@@ -111,7 +115,7 @@ impl Node {
     pub(super) fn poll_membership(&mut self, now: Now, ports: &impl Ports) {
         for (check, reply) in std::mem::take(&mut self.membership.requested_checks) {
             match self.consensus.poll_liveness_check(check) {
-                Some(current) => _ = reply.send(current),
+                Some(current) => _ = reply.send(self.handover.filter_signers(current)),
                 None => self.membership.requested_checks.push((check, reply)),
             }
         }
@@ -128,7 +132,13 @@ impl Node {
         if let Some(pending) = &membership.pending {
             self.send_endorsement(&membership, pending, ports);
             self.propose_endorsed_set(&membership, pending, now);
+        } else {
+            (self.membership.pending_since_us, self.membership.proposal_check) =
+                (now.monotonic_us, None);
         }
+        let is_overdue =
+            now.monotonic_us - self.membership.pending_since_us >= ENDORSEMENT_OVERDUE_US;
+        self.context.is_endorsement_overdue.store(is_overdue, Ordering::Relaxed);
     }
 
     /// Signing needs no check beyond execution: the block that derived `pending` is committed.
@@ -155,6 +165,7 @@ impl Node {
     /// Returns whether a majority of `set` has answered a heartbeat that an earlier call sent.
     fn confirm_majority(&mut self, set: &MemberSet) -> bool {
         let has_majority = |current: MemberMask| {
+            let current = self.handover.filter_signers(current);
             set.list_voters().filter(|&it| current.contains(it)).count() >= set.get_majority()
         };
         let check = &mut self.membership.proposal_check;

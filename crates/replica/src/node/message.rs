@@ -10,6 +10,7 @@ use zledger_types::{
 
 use super::MembershipInput;
 use super::clock::ClockMessage;
+use super::handover::Fitness;
 use super::pending::SubmitReply;
 use crate::executor::Query;
 use crate::message::find_entry_version;
@@ -131,6 +132,8 @@ pub enum NodeMessage {
         /// The guarded keys, which the encoding of `submission` lacks.
         keys: Vec<PaymentKey>,
     },
+    /// How well the sender could lead.
+    Fitness(Fitness),
 }
 
 impl NodeMessage {
@@ -148,6 +151,7 @@ impl NodeMessage {
             Self::Answer(_, Err(SubmitError::UndecidableDeadline))
             | Self::Clock(ClockMessage::ReferenceReply(_)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
+            Self::Fitness(_) => ProtocolVersion::V3,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }

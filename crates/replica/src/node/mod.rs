@@ -37,6 +37,9 @@ use self::batcher::{Answer, Batcher};
 use self::block_time::ClockState;
 use self::disk::DiskState;
 use self::fanout::Fanout;
+use self::handover::HandoverState;
+pub use self::handover::Reachability;
+pub(crate) use self::handover::Resource;
 use self::intake::Intake;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
@@ -85,6 +88,7 @@ pub struct Node {
     next_expiry_us: u64,
     clock: ClockState,
     disk: DiskState,
+    handover: HandoverState,
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
 }
@@ -108,6 +112,7 @@ impl Node {
             next_expiry_us: 0,
             clock: ClockState::default(),
             disk: DiskState::default(),
+            handover: HandoverState::default(),
             membership: MembershipState::default(),
             resumption: None,
         }
@@ -120,6 +125,7 @@ impl Node {
                 self.handle_consensus_message(from, Some(time_ms), message)
             }
             NodeMessage::Clock(message) => self.handle_clock_message(from, message, ports),
+            NodeMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)
@@ -300,6 +306,7 @@ impl Actor for Node {
         self.poll_membership(now, ports);
         loop {
             self.poll_disk(ports)?;
+            self.poll_handover(ports);
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
             if !self.poll_resumption(ports.now().monotonic_us) {

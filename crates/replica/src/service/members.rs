@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::MemberMask;
@@ -22,15 +23,31 @@ impl<P: Ports> Service<P> {
     }
 
     /// Returns member sets that suffice to verify all that the region signed before this call.
+    /// It fails while a set is pending, so that a caller who retries gets the result of its change.
+    /// If that set is overdue and replaces no key, the endorsed ones are returned.
     pub async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
         self.wait_until_current().await?;
         let membership = self.get_membership();
-        match &membership.pending {
-            None => Ok(membership),
-            Some(set) => {
-                Err(ServiceError::Unavailable(MemberChangeError::Pending(set.number).to_string()))
-            }
+        let has_same_keys = |pending: &MemberSet| {
+            let mut members = membership.get_current().members.iter();
+            members.all(|(replica, old)| {
+                pending.members.get(replica).is_none_or(|it| it.key == old.key)
+            })
+        };
+        let is_overdue = self.context.is_endorsement_overdue.load(Ordering::Relaxed);
+        if !(is_overdue && membership.pending.as_ref().is_some_and(has_same_keys)) {
+            require_endorsed(&membership)?;
         }
+        Ok(membership)
+    }
+
+    /// Makes the replica answer no client, because a member set that it lacks has removed it.
+    pub fn mark_removed(&self) {
+        self.context.is_removed.store(true, Ordering::Relaxed);
+    }
+
+    fn is_marked_removed(&self) -> bool {
+        self.context.is_removed.load(Ordering::Relaxed)
     }
 
     /// Takes the replica's keys from `store` from now on. Call it before any actor runs.
@@ -113,12 +130,18 @@ impl<P: Ports> Service<P> {
     pub(super) fn is_member(&self) -> bool {
         let membership = self.get_membership();
         membership.get_signing_set(LATEST_HEIGHT).members.contains_key(&self.context.replica())
+            && !self.is_marked_removed()
     }
 
     /// Returns a key that may sign for the executed block at `height`.
     pub(super) fn get_signer(&self, height: u64) -> Result<Arc<Signer>, ServiceError> {
-        let signer = self.context.keys.find_for_height(&self.get_membership(), height);
-        signer.ok_or_else(|| {
+        let membership = self.get_membership();
+        // Nobody can verify a learner's signature until its promotion is endorsed. An alarm refuses
+        // a removed replica's writes with a more specific error.
+        let may_sign = membership.get_current().get_voter_key(self.context.replica()).is_some()
+            && (!self.is_marked_removed() || self.context.get_history_alarm_kind().is_some());
+        let signer = self.context.keys.find_for_height(&membership, height);
+        signer.filter(|_| may_sign).ok_or_else(|| {
             let cause = self.get_membership_wait().unwrap_or("a valid signing key");
             ServiceError::Unavailable(format!("the replica is waiting for {cause}; use another"))
         })
@@ -128,12 +151,15 @@ impl<P: Ports> Service<P> {
     pub(super) fn get_membership_wait(&self) -> Option<&'static str> {
         let (membership, replica) = (self.get_membership(), self.context.replica());
         let set = membership.get_signing_set(LATEST_HEIGHT);
+        let is_used = u16::from(replica) < membership.history.get_next_index(set.region);
         match set.members.get(&replica) {
-            None if u16::from(replica) < membership.history.get_next_index(set.region) => {
+            member if self.is_marked_removed() || (member.is_none() && is_used) => {
                 Some("an operator to stop it, because it was removed from its region")
             }
             None => Some("its addition to its region by `zledger admin add-replica`"),
-            Some(member) if !member.is_voter => Some("its promotion from learner to voter"),
+            Some(_) if membership.get_current().get_voter_key(replica).is_none() => {
+                Some("its promotion from learner to voter")
+            }
             Some(_) if self.context.keys.find_in_set(set).is_some() => None,
             Some(_) if self.context.get_history_alarm_kind().is_some() => {
                 Some("the member set that lists its signing_key, which its region's rollback lost")
@@ -148,6 +174,7 @@ impl<P: Ports> Service<P> {
     /// can wait for as long as the leader is cut off.
     async fn read_current_members(&self) -> Result<(Arc<Membership>, MemberMask), ServiceError> {
         let membership = self.read_membership().await?;
+        require_endorsed(&membership)?;
         let (sender, receiver) = oneshot::channel();
         self.ports.send(NodeInput::Membership(MembershipInput::ListCurrent(sender)));
         let current = receiver.await.map_err(|_| {
@@ -166,6 +193,12 @@ fn find_action(requests: &[Request]) -> Option<&AdminAction> {
         [Request::Administer(request)] => Some(&request.action),
         _ => None,
     }
+}
+
+fn require_endorsed(membership: &Membership) -> Result<(), ServiceError> {
+    membership.pending.as_ref().map_or(Ok(()), |set| {
+        Err(ServiceError::Unavailable(MemberChangeError::Pending(set.number).to_string()))
+    })
 }
 
 fn require_current(current: MemberMask, replica: u8) -> Result<(), ServiceError> {

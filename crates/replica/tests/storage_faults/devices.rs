@@ -1,9 +1,10 @@
-//! Disks that fail, fill up or are slow.
+//! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
 use zledger_replica::Recovery;
 use zledger_storage::Fault;
-use zledger_types::{ServiceError, Status};
+use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
 
+use crate::members::build_command;
 use crate::region::{Machine, Region, build_transfer, get_account};
 
 #[test]
@@ -85,5 +86,77 @@ fn new_leader_that_is_still_executing_its_log_hands_over() {
     region.wait_until("the successor leads", |region| is_leader(region, successor));
     region.wait_until("the other replica leads", |region| is_leader(region, other));
     region.start(leader);
+    region.send_transfers(8);
+}
+
+#[test]
+fn replica_that_is_still_executing_its_log_hands_over_after_every_election() {
+    let mut region = Region::create(3, 0);
+    let stalled = (region.wait_for_leader() + 1) % 3;
+    region.machines[stalled].is_executor_stalled = true;
+    for id_byte in 2..5 {
+        region.send_transfers(8);
+        let leader = region.wait_for_leader();
+        let action = AdminAction::TransferLeadership(Some(stalled as u8));
+        region.submit(leader, build_command(id_byte, action)).unwrap();
+        region.wait_until("it leads", |it| it.get_status(stalled).leader == Some(stalled as u8));
+        wait_for_handover(&mut region, stalled);
+    }
+}
+
+#[track_caller]
+fn wait_for_handover(region: &mut Region, leader: usize) -> usize {
+    region.wait_until("another replica leads", |region| {
+        region.get_status(leader).leader.is_some_and(|it| it != leader as u8)
+    });
+    let successor = region.wait_for_leader();
+    assert!(!region.machines[successor].is_executor_stalled, "the successor executes no block");
+    successor
+}
+
+#[test]
+fn leader_whose_execution_stalls_hands_over_to_a_replica_that_executes() {
+    let mut region = Region::create(5, 0);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    for index in [leader, (leader + 1) % 5] {
+        region.machines[index].is_executor_stalled = true;
+    }
+    wait_for_handover(&mut region, leader);
+    assert_eq!(region.get_status(leader).term, term + 1);
+    region.send_transfers(8);
+}
+
+#[test]
+fn stopping_leader_avoids_successors_that_are_still_executing() {
+    for offset in [1, 2] {
+        let mut region = Region::create(3, 0);
+        let leader = region.wait_for_leader();
+        let term = region.get_status(leader).term;
+        region.machines[(leader + offset) % 3].is_executor_stalled = true;
+        region.run_for(2000);
+        region.get_service(leader).begin_shutdown();
+        wait_for_handover(&mut region, leader);
+        assert_eq!(region.get_status(leader).term, term + 1);
+        region.send_transfers(8);
+    }
+}
+
+#[test]
+fn leader_hands_over_only_if_it_has_much_less_memory_than_a_follower() {
+    let mut region = Region::create(3, 400);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    let set_memory = |region: &Region, offset: usize, available_bytes| {
+        let memory = MemoryStatus { available_bytes, total_bytes: 8 << 30 };
+        region.get_service((leader + offset) % 3).record_memory(memory);
+    };
+    (0..3).for_each(|offset| set_memory(&region, offset, 8000 + 1000 * offset as u64));
+    region.run_for(30_000);
+    assert_eq!(region.get_status(leader).term, term);
+    set_memory(&region, 2, 4 << 30);
+    let result = region.submit((leader + 2) % 3, vec![build_transfer(400, get_account(0, 2))]);
+    assert!(matches!(result, Err(ServiceError::Limited(_))), "{result:?}");
+    assert_eq!(wait_for_handover(&mut region, leader), (leader + 2) % 3);
     region.send_transfers(8);
 }

@@ -1,11 +1,13 @@
 //! Commands about members that are resent, or whose check becomes outdated while they wait.
 
+use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
 
+use zledger_replica::KeyStore;
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, RequestResult,
-    ServiceError, Status, TransferId,
+    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, ReceiptMode, Request,
+    RequestResult, ServiceError, SigningKey, Status, TransferId,
 };
 
 use crate::region::Region;
@@ -148,5 +150,64 @@ fn resent_or_conflicting_command_does_not_move_the_leadership() {
         assert_eq!(results == [RequestResult::Conflict], is_conflict);
         region.run_for(2000);
         assert_eq!(region.wait_for_leader(), expected_leader);
+    }
+}
+
+/// Records the removal of one follower of three, and kills the other. Returns the leader.
+fn create_pending_removal() -> (Region, usize) {
+    let mut region = Region::create(3, 4);
+    region.run_for(200);
+    let leader = region.wait_for_leader();
+    region.submit(leader, build_removal((leader + 2) % 3)).unwrap();
+    region.kill((leader + 1) % 3);
+    region.run_for(3000);
+    (region, leader)
+}
+
+#[test]
+fn endorsed_sets_are_readable_while_a_removal_stays_pending() {
+    let (mut region, leader) = create_pending_removal();
+    let service = region.get_service(leader);
+    assert!(region.run_to_completion(service.read_membership()).unwrap().pending.is_some());
+}
+
+/// The pending set is signed, so that any other successor would be a fork.
+#[test]
+#[should_panic(expected = "member set 1 is not endorsed yet")]
+fn lost_voter_can_be_removed_while_the_pending_set_needs_it() {
+    let (mut region, leader) = create_pending_removal();
+    let change = MemberChange::Remove((leader as u8 + 1) % 3);
+    region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap();
+}
+
+#[test]
+fn removal_counts_no_voter_that_has_lost_its_key() {
+    let mut region = Region::create(3, 4);
+    let leader = region.wait_for_leader();
+    let keyless = (leader + 1) % 3;
+    region.get_service(keyless).attach_key_store(ReplacedKey).unwrap();
+    region.run_for(2000);
+    let error = region.submit(leader, build_removal((leader + 2) % 3)).unwrap_err();
+    assert!(error.to_string().contains("would have no majority"), "{error}");
+}
+
+/// Has one key, which no member set lists.
+struct ReplacedKey;
+
+impl KeyStore for ReplacedKey {
+    fn load_keys(&self) -> io::Result<Vec<SigningKey>> {
+        Ok(vec![self.generate_key()])
+    }
+
+    fn save_keys(&self, _: &[SigningKey]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn generate_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&[99; 32])
+    }
+
+    fn get_endpoints(&self) -> Option<Endpoints> {
+        None
     }
 }

@@ -194,7 +194,9 @@ impl<'a> Region<'a> {
                 self.remove_replica(old).await?;
             }
             match promotion_id {
-                Some(id) if self.send_promotion(id, index).await? => self.reload_sets().await?,
+                Some(id) if self.send_promotion(id, index).await? => {
+                    self.wait_for_next_set().await?
+                }
                 _ => self.send_action(AdminAction::PromoteLearner { replica: index }).await?,
             }
         }
@@ -303,7 +305,10 @@ impl<'a> Region<'a> {
             self.explain_rejection(&request.action)
                 .map_or_else(|cause| format!(": {cause}"), |()| String::new())
         );
-        self.reload_sets().await
+        match request.action {
+            AdminAction::TransferLeadership { .. } => Ok(()),
+            _ => self.wait_for_next_set().await,
+        }
     }
 
     /// Returns whether `request` has settled.
@@ -313,8 +318,19 @@ impl<'a> Region<'a> {
         Ok(outcome.status == OutcomeStatus::Settled)
     }
 
-    async fn reload_sets(&mut self) -> Result<()> {
-        let sets = self.client.get_member_sets(self.name).await?;
+    async fn wait_for_next_set(&mut self) -> Result<()> {
+        let start_time = Instant::now();
+        let mut sets = self.client.get_member_sets(self.name).await?;
+        while sets.number <= self.sets.number {
+            ensure!(
+                start_time.elapsed() < self.client.get_timeout(),
+                "the step is recorded, but member set {} is not endorsed yet; it takes effect once \
+                 a majority of its voters keeps up",
+                self.sets.number + 1
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+            sets = self.client.get_member_sets(self.name).await?;
+        }
         *self = Self::from_sets(self.administrator, self.name, sets)?;
         Ok(())
     }

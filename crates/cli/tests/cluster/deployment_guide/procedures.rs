@@ -4,11 +4,17 @@
 use std::fs;
 use std::net::SocketAddr;
 
+use rustix::process::Signal;
 use zledger_config::{ClusterFile, Credential, ReplicaEntry, ServerConfig};
 use zledger_types::Endpoints;
 
-use super::{Deployment, Machine, deploy_ledger, list_scripts, stop_service, wait_until_ready};
-use crate::support::{assert_failure, reserve_processes, run_command, wait_until};
+use super::{
+    Deployment, Machine, deploy_ledger, list_scripts, signal_services, stop_service,
+    wait_until_ready,
+};
+use crate::support::{BINARY, assert_failure, reserve_processes, run_command, wait_until};
+
+const REGIONS: [&str; 2] = ["sg", "fra"];
 
 fn edit_cluster_file(client: &Machine, edit: impl FnOnce(&mut ClusterFile)) {
     let path = client.0.join(ClusterFile::FILE_NAME);
@@ -17,43 +23,147 @@ fn edit_cluster_file(client: &Machine, edit: impl FnOnce(&mut ClusterFile)) {
     file.save(&path).unwrap();
 }
 
-/// Follows `docs/membership.md`, with `sg-3` in place of the dead `sg-2`.
-async fn replace_host(deployment: &mut Deployment) {
-    let Deployment { authority, hosts, clients: [operator, ..], services, port_claim } = deployment;
-    let [request_host, .., sign_host, _] = list_scripts();
-    services[2].kill().await.unwrap();
-    let host = Machine::create(authority.0.parent().unwrap(), "sg-3");
-    host.run_script(request_host, "sg-3").await;
-    host.send_file("sg-3.csr", authority, "");
-    authority.run_script(sign_host, "sg-3").await;
-    for name in ["sg-3.pem", "ledger/ca.pem", "ledger/trust-root.json"] {
-        authority.send_file(name, &host, "etc");
-    }
-    fs::rename(host.0.join("etc/sg-3.pem"), host.0.join("etc/tls.pem")).unwrap();
-    hosts[0].send_file("etc/server.toml", &host, "etc");
-
+fn edit_config(host: &Machine, edit: impl FnOnce(&mut ServerConfig)) {
     let path = host.0.join("etc/server.toml");
     let mut config = ServerConfig::load(&path).unwrap();
-    let port = port_claim.local_addr().unwrap().port() + 13;
+    edit(&mut config);
+    config.save(&path).unwrap();
+}
+
+/// Kills replica 2 of the region with `region_index`, and prepares replica 3 in its place as
+/// `docs/membership.md` says. Returns its URL.
+async fn prepare_replacement(deployment: &mut Deployment, region_index: usize) -> String {
+    let Deployment { authority, hosts, services, port_claim, .. } = deployment;
+    let [request_host, .., sign_host, _] = list_scripts();
+    let (name, host_index) = (format!("{}-3", REGIONS[region_index]), 3 * region_index + 2);
+    services[host_index].kill().await.unwrap();
+    let host = Machine::create(authority.0.parent().unwrap(), &name);
+    host.run_script(request_host, &name).await;
+    host.send_file(&format!("{name}.csr"), authority, "");
+    authority.run_script(sign_host, &name).await;
+    for path in [&format!("{name}.pem"), "ledger/ca.pem", "ledger/trust-root.json"] {
+        authority.send_file(path, &host, "etc");
+    }
+    fs::rename(host.0.join(format!("etc/{name}.pem")), host.0.join("etc/tls.pem")).unwrap();
+    hosts[host_index].send_file("etc/server.toml", &host, "etc");
+
+    let port = port_claim.local_addr().unwrap().port() + 13 + 2 * region_index as u16;
     let [api, peer] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let url = format!("https://{api}");
-    config.replica = 3;
-    config.data_directory.set_file_name("sg-3");
-    config.runtime_directory.set_file_name("sg-3");
-    (config.api_address, config.peer_address, config.wan_address) = (api, peer, peer);
-    let [peer_address, wan_address] = [peer; 2].map(|address| address.to_string());
-    config.advertise = Some(Endpoints { peer_address, wan_address, api_url: url.clone() });
-    config.save(&path).unwrap();
+    edit_config(&host, |config| {
+        config.replica = 3;
+        config.data_directory.set_file_name(&name);
+        config.runtime_directory.set_file_name(&name);
+        (config.api_address, config.peer_address, config.wan_address) = (api, peer, peer);
+        let [peer_address, wan_address] = [peer; 2].map(|address| address.to_string());
+        config.advertise = Some(Endpoints { peer_address, wan_address, api_url: url.clone() });
+    });
     host.run_script("zledger server --config etc/server.toml --format replacement", "").await;
-    services[2] = host.start_service();
-    hosts[2] = host;
-    operator
-        .run_script(&format!("zledger admin replace-replica sg 2 {url} --timeout 60"), "")
-        .await;
+    hosts[host_index] = host;
+    url
+}
+
+/// Replaces replica 2 of the region with `region_index`, and makes the new replica its leader.
+async fn replace_host(deployment: &mut Deployment, region_index: usize) {
+    let url = prepare_replacement(deployment, region_index).await;
+    let Deployment { hosts, clients: [operator, ..], services, .. } = deployment;
+    let (region, host_index) = (REGIONS[region_index], 3 * region_index + 2);
+    services[host_index] = hosts[host_index].start_service();
+    run_admin(operator, &format!("replace-replica {region} 2 {url}")).await;
     edit_cluster_file(operator, |file| {
-        let replicas = &mut file.regions.get_mut("sg").unwrap().replicas;
+        let replicas = &mut file.regions.get_mut(region).unwrap().replicas;
         replicas.push(ReplicaEntry { url, data_directory: None });
     });
+    run_admin(operator, &format!("transfer-leadership {region} 3")).await;
+}
+
+async fn run_admin(operator: &Machine, arguments: &str) -> String {
+    operator.run_script(&format!("zledger admin {arguments} --timeout 60"), "").await
+}
+
+async fn settle_second_transfer([_, payer, payee, _]: &[Machine; 4]) {
+    payer.run_script("zledger transfer send sg:1:1001 fra:3:2002 1 EUR --timeout 60", "").await;
+    wait_until("the payee is credited again", async || {
+        payee.run_script("zledger account show fra:3:2002", "").await.contains("126.50")
+    })
+    .await;
+}
+
+/// Each region is paused while the other changes, so neither knows the other's leader.
+#[tokio::test]
+async fn regions_reconnect_through_leaders_that_were_added_during_an_outage() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    signal_services(&deployment.services[3..], Signal::STOP);
+    replace_host(&mut deployment, 0).await;
+    signal_services(&deployment.services[..3], Signal::STOP);
+    signal_services(&deployment.services[3..], Signal::CONT);
+    replace_host(&mut deployment, 1).await;
+    signal_services(&deployment.services[..3], Signal::CONT);
+    settle_second_transfer(&deployment.clients).await;
+}
+
+#[tokio::test]
+async fn replacement_survives_a_mistyped_url_and_a_corrected_address() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    let url = prepare_replacement(&mut deployment, 0).await;
+    let Deployment { hosts, clients: [operator, ..], services, port_claim, .. } = &mut deployment;
+    let unused_address = port_claim.local_addr().unwrap();
+    let voter_url = format!("https://127.0.0.1:{}", unused_address.port() + 1);
+    let mistyped = format!("admin replace-replica sg 2 {voter_url} --timeout 60");
+    assert_failure(&run_command(&operator.0, &mistyped).await, "is a voter already");
+
+    let set_address = |address: Option<SocketAddr>| {
+        edit_config(&hosts[2], |config| {
+            let address = address.unwrap_or(config.peer_address);
+            config.advertise.as_mut().unwrap().peer_address = address.to_string();
+        });
+    };
+    set_address(Some(unused_address));
+    services[2] = hosts[2].start_service();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["admin", "replace-replica", "sg", "2", &url, "--timeout", "60"]);
+    let mut interrupted = command.current_dir(&operator.0).kill_on_drop(true).spawn().unwrap();
+    wait_until("the learner is recorded", async || {
+        run_admin(operator, "members sg").await.contains("learner")
+    })
+    .await;
+    interrupted.kill().await.unwrap();
+    stop_service(&mut services[2]).await;
+    set_address(None);
+    services[2] = hosts[2].start_service();
+    // The second run finds every step done.
+    for _ in 0..2 {
+        let report = run_admin(operator, &format!("replace-replica sg 2 {url}")).await;
+        assert!(report.contains("member set 3"), "{report}");
+    }
+}
+
+#[tokio::test]
+async fn replica_with_a_lost_signing_key_votes_until_its_key_is_rotated() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let Deployment { hosts, clients, services, .. } = &mut deploy_ledger(directory.path()).await;
+    let [operator, payer, ..] = &*clients;
+    run_admin(operator, "transfer-leadership sg 0").await;
+    stop_service(&mut services[1]).await;
+    fs::write(hosts[1].0.join("etc/signing.key"), [7; 32]).unwrap();
+    services[1] = hosts[1].start_service();
+    stop_service(&mut services[2]).await;
+    payer.run_script("zledger account open sg:1:1002 EUR --timeout 60", "").await;
+
+    // Only the replica without a key has that block, so it wins the election, and must hand over.
+    services[0].kill().await.unwrap();
+    services[2] = hosts[2].start_service();
+    wait_until("the leader without a key hands over", async || {
+        fs::read_to_string(hosts[1].0.join("log")).unwrap().contains(r#""cause":"SigningKey""#)
+    })
+    .await;
+    services[0] = hosts[0].start_service();
+    run_admin(operator, "transfer-leadership sg 0").await;
+    run_admin(operator, "rotate-key sg 1").await;
+    wait_until_ready(operator).await;
+    settle_second_transfer(clients).await;
 }
 
 #[tokio::test]
@@ -62,10 +172,10 @@ async fn host_is_replaced_and_its_region_restored() {
     let mut deployment = deploy_ledger(directory.path()).await;
     let create = "zledger backup create ../backup";
     deployment.clients[0].run_script(&format!("{create} --region sg --timeout 60"), "").await;
-    replace_host(&mut deployment).await;
+    replace_host(&mut deployment, 0).await;
 
-    let Deployment { hosts, clients: [operator, payer, payee, _], services, .. } = &mut deployment;
-    operator.run_script("zledger admin transfer-leadership sg 3 --timeout 60", "").await;
+    let Deployment { hosts, clients, services, .. } = &mut deployment;
+    let operator = &clients[0];
     for service in &mut services[..3] {
         service.kill().await.unwrap();
     }
@@ -82,11 +192,7 @@ async fn host_is_replaced_and_its_region_restored() {
         *service = host.start_service();
     }
     wait_until_ready(operator).await;
-    payer.run_script("zledger transfer send sg:1:1001 fra:3:2002 1 EUR --timeout 60", "").await;
-    wait_until("the payee is credited again", async || {
-        payee.run_script("zledger account show fra:3:2002", "").await.contains("126.50")
-    })
-    .await;
+    settle_second_transfer(clients).await;
     for service in services {
         stop_service(service).await;
     }
