@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
+use zledger_consensus::LogSource;
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_merkle::prove_range;
 use zledger_state::Outbox;
@@ -152,6 +153,12 @@ impl GatewayHost {
             (Some(gateway), _) => gateway.handle_view(view),
             (None, Some(leadership)) if view.height >= leadership.start_height => {
                 let log = &self.context.history.log;
+                // Followers can commit the mark of an unproven election before the leader stores it.
+                if log.get_last_index() < leadership.start_height
+                    || log.get_term(leadership.start_height)? != leadership.term
+                {
+                    return Ok(());
+                }
                 let config = GatewayConfig {
                     restore_height: find_restore_height(log, leadership, &view)?,
                     genesis: self.context.genesis.clone(),
