@@ -213,6 +213,10 @@ func decodeParcel(data []byte, sender region, name streamName) (first, count uin
 		for _, held := range holds.Transfers {
 			isValid = isValid && held.DebitAccount.getRegion() == sender && held.CreditAccount.getRegion() == name.Peer
 		}
+		for index, change := range holds.TimeChanges {
+			isOrdered := index == 0 || holds.TimeChanges[index-1].Index < change.Index
+			isValid = isValid && isOrdered && int(change.Index) < len(holds.Transfers)
+		}
 		return holds.FirstSequence, uint64(len(holds.Transfers)), isValid
 	}
 	var outcomes outcomeParcel

@@ -1,6 +1,11 @@
 package verifier
 
-import "golang.org/x/mod/sumdb/tlog"
+import (
+	"math"
+	"reflect"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
 
 // This file transcribes the section "Types" of docs/formats.md. A pointer is an optional value.
 
@@ -268,6 +273,7 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
+	SetGlobalBase   *struct{ Number, Term uint64 }
 	RecordMemberSet *endorsedMemberSet
 }
 
@@ -327,6 +333,21 @@ type holdParcel struct {
 	encoding
 	FirstSequence, TimeMs uint64
 	Transfers             []transfer
+	TimeChanges           []struct {
+		Index          uint8
+		ZigzagOffsetMs uint64
+	}
+}
+
+// readFields reads either layout of a parcel. Only the one that starts with a marker has time changes.
+func (parcel *holdParcel) readFields(d *decoder, fields []reflect.Value) {
+	if d.readValue(fields[0]); parcel.FirstSequence != math.MaxUint64 {
+		d.readValues(fields[1:3])
+		return
+	}
+	d.readValues(fields)
+	d.raiseVersion(3)
+	d.require(len(parcel.TimeChanges) > 0, "the version 3 layout has no time changes")
 }
 
 type outcomeParcel struct {

@@ -117,12 +117,12 @@ impl ChannelDraft {
 
     fn assign_holds(&mut self, parcel: &HoldParcel) {
         let resolved_count = self.cursors.resolved_count.saturating_sub(parcel.first_sequence);
-        for transfer in parcel.transfers.iter().skip(resolved_count as usize) {
+        for (index, transfer) in parcel.transfers.iter().enumerate().skip(resolved_count as usize) {
             let key = (transfer.debit_account.bank(), transfer.currency);
             if let Some(row) = self.rows.get_mut(&key) {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {
                     transfer: transfer.clone(),
-                    time_ms: parcel.time_ms,
+                    time_ms: parcel.get_time_ms(index),
                 });
             }
         }

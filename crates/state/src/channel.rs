@@ -101,17 +101,15 @@ impl Channel {
         &mut self,
         transfer: &Transfer,
         time_ms: u64,
+        version: ProtocolVersion,
         outbox: &mut impl Outbox,
     ) -> io::Result<u64> {
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         self.banks.record_hold(transfer, sequence, self.hold_tree.size(), self.view.resolved_count);
-        if self.open_holds.transfers.is_empty() {
-            self.open_holds.time_ms = time_ms;
-        }
-        self.view.oldest_held_time_ms.get_or_insert(self.open_holds.time_ms);
-        self.open_holds.transfers.push(transfer.clone());
+        self.view.oldest_held_time_ms.get_or_insert(time_ms);
+        self.open_holds.push_hold(transfer, time_ms, version);
         if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
             self.close_holds(outbox)?;
         }
@@ -207,7 +205,9 @@ impl Channel {
         }
         self.load_resolving(outbox)?;
         let oldest = self.resolving.as_ref().unwrap_or(&self.open_holds);
-        self.view.oldest_held_time_ms = (!oldest.transfers.is_empty()).then_some(oldest.time_ms);
+        let index = (self.view.resolved_count - oldest.first_sequence) as usize;
+        self.view.oldest_held_time_ms =
+            (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
         self.view.refunded_count += refunded.len() as u64;
         self.view.delivered_outcome_parcels += 1;
         Ok(CommandResult::Resolved(refunded))
@@ -250,8 +250,7 @@ impl Channel {
 
     fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
         let bytes = self.open_holds.encode();
-        self.open_holds.first_sequence = self.view.sent_count;
-        self.open_holds.transfers.clear();
+        self.open_holds.start_next();
         self.append_parcel(Stream::Holds, &bytes, outbox)
     }
 

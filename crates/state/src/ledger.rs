@@ -223,12 +223,13 @@ impl Ledger {
     }
 
     fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
+        let version = self.relations.administration.protocol_version;
         let Some(channel) = self.relations.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
         Ok(match self.books.hold(transfer) {
             Ok(()) => Outcome::Held {
-                sequence: channel.send(transfer, self.chain.get_unix_ms(), outbox)?,
+                sequence: channel.send(transfer, self.chain.get_unix_ms(), version, outbox)?,
             },
             Err(reason) => Outcome::Rejected(reason),
         })

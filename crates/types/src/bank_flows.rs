@@ -80,6 +80,6 @@ impl BankFlows {
 pub struct OldestHold {
     /// The transfer.
     pub transfer: Transfer,
-    /// The time of its parcel, which is at most one seal interval before its own block.
+    /// The Unix time of its block.
     pub time_ms: u64,
 }

@@ -5,6 +5,8 @@
 //! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
 //! may not send it, so an outage stores full parcels however slowly its holds arrive.
 
+mod layout;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -27,7 +29,7 @@ pub enum Stream {
 }
 
 /// Consecutive holds for one destination.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HoldParcel {
     /// The sequence number of the first transfer.
     pub first_sequence: u64,
@@ -35,12 +37,59 @@ pub struct HoldParcel {
     pub time_ms: u64,
     /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
+    /// Each transfer whose block time differs from its predecessor's, in increasing order of index.
+    /// Before protocol version 3, none is recorded.
+    pub time_changes: Vec<TimeChange>,
+}
+
+/// The block time of a parcel's transfers from `index` up to the next change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeChange {
+    /// An index in the parcel's `transfers`.
+    pub index: u8,
+    /// The distance from the parcel's `time_ms`. It can be negative after a time reset.
+    pub offset_ms: i64,
 }
 
 impl HoldParcel {
-    /// Returns whether the parcel has a valid size, and only transfers between these regions.
+    /// Appends a hold of a block at `time_ms`, by the rules of `version`.
+    ///
+    /// # Panics
+    /// If the parcel is full.
+    pub fn push_hold(&mut self, transfer: &Transfer, time_ms: u64, version: ProtocolVersion) {
+        let index = u8::try_from(self.transfers.len()).expect("a full parcel is closed");
+        if index == 0 {
+            self.time_ms = time_ms;
+        } else if version >= ProtocolVersion::V3 && time_ms != self.get_time_ms(index.into()) {
+            let offset_ms = time_ms.wrapping_sub(self.time_ms) as i64;
+            self.time_changes.push(TimeChange { index, offset_ms });
+        }
+        self.transfers.push(transfer.clone());
+    }
+
+    /// Turns the parcel into its empty successor.
+    pub fn start_next(&mut self) {
+        self.first_sequence += self.transfers.len() as u64;
+        self.transfers.clear();
+        self.time_changes.clear();
+    }
+
+    /// Returns the recorded time of the transfer at `index`.
+    pub fn get_time_ms(&self, index: usize) -> u64 {
+        let count = self.time_changes.partition_point(|it| usize::from(it.index) <= index);
+        let offset_ms = self.time_changes[..count].last().map_or(0, |it| it.offset_ms);
+        self.time_ms.saturating_add_signed(offset_ms)
+    }
+
+    /// Returns whether the parcel has a valid size, time changes that are ordered and in range, and
+    /// only transfers between these regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
         (1..=MAX_PARCEL_SIZE).contains(&self.transfers.len())
+            && self.time_changes.is_sorted_by(|a, b| a.index < b.index)
+            && self
+                .time_changes
+                .last()
+                .is_none_or(|it| usize::from(it.index) < self.transfers.len())
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -52,7 +101,10 @@ impl Format for HoldParcel {
     const TAG: Tag = Tag::HoldParcel;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
+        let layout = (!self.time_changes.is_empty()).then_some(ProtocolVersion::V3);
+        ProtocolVersion::find_highest(
+            self.transfers.iter().map(Transfer::get_version).chain(layout),
+        )
     }
 }
 

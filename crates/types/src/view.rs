@@ -74,7 +74,7 @@ pub struct PeerView {
     pub delivered_hold_parcels: u64,
     /// The number of the peer's outcome parcels that were delivered.
     pub delivered_outcome_parcels: u64,
-    /// The time of the parcel that contains the oldest unresolved hold.
+    /// The time that its parcel records for the oldest unresolved hold.
     pub oldest_held_time_ms: Option<u64>,
     /// The peer's highest head whose consistency with the earlier anchors was proven.
     pub anchor: Option<Arc<CertifiedHead>>,

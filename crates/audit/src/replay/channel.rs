@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, Currency, Flows, Head, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel, Reason,
-    Refusal, RegionId, Transfer,
+    ChannelSummary, Currency, Flows, Head, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
+    ProtocolVersion, Reason, Refusal, RegionId, Transfer,
 };
 
 use super::spill::ChannelSpill;
@@ -57,13 +57,14 @@ impl Channel {
         &mut self,
         transfer: &Transfer,
         time_ms: u64,
+        version: ProtocolVersion,
         spill: &mut ChannelSpill,
     ) -> io::Result<u64> {
         let sequence = self.sent_count;
         if self.open_holds.transfers.is_empty() {
-            (self.open_holds.first_sequence, self.open_holds.time_ms) = (sequence, time_ms);
+            self.open_holds.first_sequence = sequence;
         }
-        self.open_holds.transfers.push(transfer.clone());
+        self.open_holds.push_hold(transfer, time_ms, version);
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         self.sent_count += 1;
         if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
@@ -157,7 +158,7 @@ impl Channel {
     fn close_holds(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
         self.hold_tree.push(self.open_holds.compute_hash());
         spill.holds.append_value(&self.open_holds.transfers)?;
-        self.open_holds.transfers.clear();
+        self.open_holds.start_next();
         Ok(())
     }
 

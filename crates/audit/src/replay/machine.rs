@@ -230,6 +230,7 @@ impl Machine {
             sequence: channel.add_hold(
                 transfer,
                 get_unix_ms(self.time_ms),
+                self.administration.protocol_version,
                 &mut spill.channels[peer],
             )?,
         })

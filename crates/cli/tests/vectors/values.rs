@@ -46,7 +46,17 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_malformed_values(history));
     vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
+    vectors.push(describe_timed_holds(&holds));
     vectors
+}
+
+fn describe_timed_holds(holds: &HoldParcel) -> Value {
+    let mut parcel = HoldParcel { first_sequence: 300, ..HoldParcel::default() };
+    for offset_ms in [0, 0, 30_000, -5] {
+        let time_ms = holds.time_ms.strict_add_signed(offset_ms);
+        parcel.push_hold(&holds.transfers[0], time_ms, ProtocolVersion::V3);
+    }
+    describe_value("holds with time changes", &parcel)
 }
 
 fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {

@@ -155,15 +155,14 @@ pub(super) fn visit_entries(block: &ExecutedBlock, mut visit: impl FnMut(Borrowe
     });
 }
 
-/// Returns the time of the parcel of each decision in `block`.
+/// Returns the time that its parcel records for the hold of each decision in `block`.
 fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
     let commands = block.block.commands.iter().zip(&block.record.results.commands);
-    commands.flat_map(|pair| match pair {
-        (Command::DeliverHolds(_, parcel), CommandResult::Decided(_)) => {
-            std::iter::repeat_n(parcel.time_ms, parcel.transfers.len())
-        }
-        _ => std::iter::repeat_n(0, 0),
-    })
+    let parcels = commands.filter_map(|pair| match pair {
+        (Command::DeliverHolds(_, parcel), CommandResult::Decided(_)) => Some(parcel),
+        _ => None,
+    });
+    parcels.flat_map(|parcel| (0..parcel.transfers.len()).map(|index| parcel.get_time_ms(index)))
 }
 
 /// An opening has no entry, because a repeated one is indistinguishable from the first.

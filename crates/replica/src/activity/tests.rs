@@ -164,7 +164,7 @@ impl Model {
         self.add_command(
             Command::DeliverHolds(
                 RegionId(1),
-                HoldParcel { first_sequence: 0, time_ms, transfers },
+                HoldParcel { time_ms, transfers, ..HoldParcel::default() },
             ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );

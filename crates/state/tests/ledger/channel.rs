@@ -1,6 +1,7 @@
 //! The compensation protocol between two regions.
 
-use zledger_state::CommandResult;
+use zledger_state::{CommandResult, Ledger};
+use zledger_types::encoding::Format;
 use zledger_types::*;
 
 use crate::region::*;
@@ -127,4 +128,41 @@ fn credit_that_is_not_yet_released_is_counted_once() {
     assert_eq!((totals.available, totals.held, totals.in_flight), (500, 100, 0));
     let inconsistent = Cut(vec![Some(before_hold), Some(b.seal())]);
     assert_eq!(inconsistent.reconcile(), Err(CutError::Inconsistent { from: A, to: B }));
+}
+
+/// Holds one transfer at each of `times_ms` during an outage, and returns their parcel's encoding.
+fn hold_during_outage(source: &mut TestRegion, times_ms: &[u64]) -> Vec<u8> {
+    let state = LinkState { mode: LinkMode::Autonomous, ..LinkState::default() };
+    source.apply(Command::Control(Control::SetLinkState(B, state)));
+    for &time_ms in times_ms {
+        source.time_ms = time_ms;
+        send(source, 0, 1);
+        source.seal();
+        let chunks = source.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
+        source.ledger = Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
+    }
+    source.apply(Command::Control(Control::SetLinkState(B, LinkState::default())));
+    source.seal();
+    source.outbox.get_parcels(B, Stream::Holds)[0].to_vec()
+}
+
+#[test]
+fn parcel_of_an_outage_has_the_time_of_each_hold() {
+    let after_reset = LedgerTime { epoch: 1, unix_ms: 1500 }.pack();
+    let times_ms = [2000, 2000, 32_000, 32_000, 14_400_000, after_reset];
+    let bytes = hold_during_outage(&mut TestRegion::new(A, &[500]), &times_ms);
+    let parcel = HoldParcel::decode_canonical(&bytes).unwrap();
+    assert_eq!(std::array::from_fn(|index| parcel.get_time_ms(index)), times_ms.map(get_unix_ms));
+}
+
+#[test]
+fn parcel_of_an_outage_keeps_its_bytes_at_version_2() {
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V2).unwrap();
+    let mut a = TestRegion { ledger: Ledger::new(genesis.into(), A), ..TestRegion::new(A, &[]) };
+    a.submit(Request::OpenAccount(create_id(A, 0), get_euro()));
+    a.submit(Request::Issue(create_supply_change(create_id(A, 0), 2)));
+    let transfers = vec![create_transfer(create_id(A, 0), create_id(B, 0), 1); 2];
+    let expected = HoldParcel { time_ms: 2000, transfers, ..HoldParcel::default() };
+    assert_eq!(hold_during_outage(&mut a, &[2000, 32_000]), expected.encode());
 }
