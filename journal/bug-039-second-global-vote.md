@@ -18,6 +18,9 @@ A mark that no block with a payload precedes is that of the region's creation, a
 [bug 40](bug-040-diverged-checkpoints.md).
 
 **Tests.** `checkpoints::rebooted_region_is_no_part_of_a_global_majority_until_the_others_meet`.
+The simulator required checkpoints of any connected majority, which is the bug: in seed 0, a region had an
+unproven election and a third stayed isolated. It now waives that only while its own model of the chains
+shows such an election that no checkpoint covers. Its planted vote of a restored region also hides the mark.
 
 **Cost.** After a majority of a region reboots, it counts only in a unanimous quorum until a checkpoint has
 a new head of it. If another of three regions is unreachable then, checkpoints and remote reads do not

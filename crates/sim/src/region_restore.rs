@@ -14,6 +14,7 @@ use zledger_types::{Control, RegionId};
 use crate::PlantedBug;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
+use crate::planted::HIDDEN_RESTORE_TERM_COUNT;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
@@ -91,7 +92,7 @@ impl World {
         let last = entries.last().expect("the backup has a seal");
         let (commit_index, mut entry) = (last.index, create_restore_entry(last, 0, Vec::new()));
         if self.planted.bug == Some(PlantedBug::VoteWithRestoredRegion) {
-            entry.term = last.term + (1 << 24);
+            entry.term = last.term + HIDDEN_RESTORE_TERM_COUNT;
         }
         tracing::info!(%region, commit_index, "restored a region");
         entries.push(entry);
