@@ -15,7 +15,9 @@ a later leader finds the mark too, and it starts only once its own log has the e
 A mark that no block with a payload precedes is that of the region's creation, and is exempt.
 
 **What stays.** A rollback that leaves a majority proven gives no mark; see
-[bug 40](bug-040-diverged-checkpoints.md).
+[bug 40](bug-040-diverged-checkpoints.md). A ledger at protocol version 1 gets the fix with its next
+activation. A leader of release 0.1 cannot receive an abstaining region's promise, and in simulator seed 15
+checkpoints stopped with every link up.
 
 **Tests.** `checkpoints::rebooted_region_is_no_part_of_a_global_majority_until_the_others_meet`.
 The simulator required checkpoints of any connected majority, which is the bug: in seed 0, a region had an
