@@ -32,5 +32,6 @@ can compute that too; it needs a second replica's lookup for every write.
 **Cost and limits.** One pass over the history at the upgrade, during which the replica votes but
 does not answer. It was not timed on a large history. An append-only file is identified by its tree
 or its last 16 records or 256 items, so foreign bytes in its middle are found only for blocks and
-index pages. A snapshot of an earlier release is compared with the log alone. The mirror's files
-have no fingerprint.
+index pages. A snapshot of an earlier release is compared with the log alone. The mirror's manifest
+names its data directory only from protocol version 3 on; its test is
+`files_of_an_earlier_cluster_with_the_same_trust_root_are_discarded`.

@@ -14,6 +14,9 @@ has it. The assignment and replacement of holders are gone; a leader only tells 
 releases to hold a mirror too. Five holders would have survived three crashes, but not advanced after
 them. A holder now omits a cut-off origin only if it cannot serve that origin anyway.
 
+A sibling: each disk that was replaced during an outage left one copy fewer. A holder that has lacked
+an origin for 3 s without progress now copies it from another holder.
+
 **Tests.** `outages::*` in the mirror's simulation. Each saw a refusal with the fix disabled. They
 replace the test of the holders' replacement.
 

@@ -88,7 +88,6 @@ The simulator now requires remote reads with any minority down.
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
   that large, the readable checkpoint does not advance. The leader avoids that by sealing after
   30,000 units of weight.
-- Holders do not copy from each other, so a wiped holder stays empty while an origin is cut off.
 - During a replay of 50,000 transfers or more, scans and large merges do not start, for at most
   60 s, and pulls are 3 s apart. Those in progress continue. The effect on the local p99 has not
   been measured by itself. The tables above are for writes at 25 MB/s; under load, holders now use the

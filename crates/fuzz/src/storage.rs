@@ -166,7 +166,9 @@ pub fn open_data_directory((edits, marker): (DiskEdits, Option<Vec<u8>>)) {
 
 pub fn read_mirror_files(edits: DiskEdits) {
     let genesis = FIXTURE.genesis.clone();
-    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0 };
+    // The fixture was formatted with this secret.
+    let directory_id = zledger_merkle::hash_leaf(&[0; 16]);
+    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0, directory_id };
     let (mut mirror, reader) = Mirror::open(config, edits.apply(&FIXTURE.disk, "mirror-"));
     for (number, checkpoint) in [(1, 1), (2, 2), (300, 3), (404, 4)] {
         _ = reader.read(AccountId::new(RegionId(1), BankId(2), number).unwrap(), checkpoint);

@@ -1,10 +1,14 @@
 //! The holder: applies what its leader sends to the [`Store`], and reports its progress.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use zledger_types::{ProtocolVersion, RegionId, RegionView};
+
+use crate::MirrorConfig;
 use crate::change_buffer::Delta;
-use crate::message::{HolderMessage, HolderStatus, OriginStatus, ScanChunk, SessionId};
+use crate::copier::Copier;
+use crate::message::{HolderMessage, HolderStatus, OriginStatus, Outbox, ScanChunk, SessionId};
 use crate::pacer::Pacer;
 use crate::store::{LayerWriter, Store};
 use crate::target::Target;
@@ -32,18 +36,20 @@ pub struct Holder {
     target: Option<Target>,
     /// Indexed by origin.
     scans: Vec<Option<ScanWriter>>,
+    copiers: BTreeMap<RegionId, Copier>,
     clean_at_ms: u64,
     sent_status: Option<(HolderStatus, u64)>,
 }
 
 impl Holder {
-    pub fn new(store: Store, region_count: usize) -> Self {
+    pub fn new(store: Store, config: &MirrorConfig) -> Self {
         Self {
             store,
             pacer: Pacer::default(),
             queue: VecDeque::new(),
             target: None,
-            scans: (0..region_count).map(|_| None).collect(),
+            scans: config.genesis.region_ids().map(|_| None).collect(),
+            copiers: config.iter_origins().map(|origin| (origin, Copier::new(origin))).collect(),
             clean_at_ms: 0,
             sent_status: None,
         }
@@ -55,6 +61,7 @@ impl Holder {
             HolderMessage::Delta { origin, .. } | HolderMessage::ScanChunk { origin, .. } => {
                 origin.index() < self.scans.len()
             }
+            HolderMessage::CopyReply(_) => true,
         };
         if is_valid && self.queue.len() < MAX_QUEUED_MESSAGES {
             self.queue.push_back(message);
@@ -66,8 +73,18 @@ impl Holder {
     }
 
     /// Applies queued messages and then merges, as far as the pacer allows.
-    pub fn run_step(&mut self, now_ms: u64, readable: u64, defer_large: bool) -> io::Result<()> {
-        self.store.set_readable_checkpoint(readable);
+    pub fn run_step(
+        &mut self,
+        now_ms: u64,
+        view: Option<&RegionView>,
+        defer_large: bool,
+    ) -> io::Result<()> {
+        if let Some(view) = view {
+            self.store.set_readable_checkpoint(view.readable_checkpoint);
+            if view.administration.protocol_version >= ProtocolVersion::V3 {
+                self.store.bind_to_directory();
+            }
+        }
         self.store.discard_damaged_layers();
         self.pacer.refill(now_ms);
         while self.pacer.has_budget()
@@ -94,6 +111,11 @@ impl Holder {
             HolderMessage::Delta { origin, delta } => self.apply_delta(origin.index(), &delta)?,
             HolderMessage::ScanChunk { origin, chunk } => {
                 self.apply_scan_chunk(now_ms, origin.index(), &chunk)?;
+            }
+            HolderMessage::CopyReply(reply) => {
+                if let Some(copier) = self.copiers.get_mut(&reply.request.origin) {
+                    copier.apply_reply(now_ms, reply, &mut self.store, &mut self.pacer)?;
+                }
             }
         }
         if let Some(target) = &self.target {
@@ -140,6 +162,20 @@ impl Holder {
         match slot.take_if(|_| chunk.is_last) {
             Some(scan) => self.store.push_layer(origin, scan.writer, chunk.height),
             None => Ok(()),
+        }
+    }
+
+    /// Asks other holders for the origins that this one cannot serve.
+    pub fn poll_copies(
+        &mut self,
+        now_ms: u64,
+        view: &RegionView,
+        defer_large: bool,
+        outbox: &mut Outbox,
+    ) {
+        let is_deferred = defer_large || self.scans.iter().any(Option::is_some);
+        for copier in self.copiers.values_mut() {
+            copier.poll_request(now_ms, view, &self.store, is_deferred, outbox);
         }
     }
 

@@ -19,7 +19,7 @@ use self::push::{PushReceiver, PushSender};
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::message::{
-    Assignment, HolderStatus, LinkedDelta, Outbox, RegionMessage, ScanRequest, SessionId,
+    Assignment, HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, ScanRequest, SessionId,
 };
 use crate::{AccountScan, MirrorConfig};
 
@@ -83,7 +83,7 @@ impl Leader {
         let SessionId { term, sequence } = self.source_ids.allocate_next();
         let holders = self.coordinator.list_holders().into_iter().chain([replica]).collect();
         let assignment = Assignment { term, sequence, holders, removed: Vec::new() };
-        context.outbox.send_assignment(replica, assignment);
+        context.outbox.send_to_replica(replica, &Message::Assignment(assignment));
     }
 
     pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {

@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | Origin | the leader | Pushes each seal's changes to the other regions, and answers pulls and scans |
 //! | Coordinator | the leader | Advances the region's holders to a target checkpoint, and proposes it as readable once a majority of the voters has it |
-//! | Holder | every replica | Stores layers of accounts on disk, and serves reads |
+//! | Holder | every replica | Stores layers of accounts on disk, serves reads, and copies from other holders in an outage |
 //!
 //! Mirrors are recomputable. A lost message, a crash or a damaged file delays the readable
 //! checkpoint, and never causes a wrong answer or stops the replica. The crate reads no clock and
@@ -18,6 +18,7 @@
 mod backlog;
 mod change_buffer;
 mod chunk;
+mod copier;
 mod holder;
 mod leader;
 mod message;

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, Lane, ProtocolVersion, RegionId};
+use zledger_types::{AccountId, Hash, Lane, ProtocolVersion, RegionId};
 
 use crate::MirrorOutput;
 use crate::change_buffer::Delta;
 use crate::chunk::Chunk;
+use crate::store::PinnedHead;
 use crate::target::Target;
 
 /// The wire format.
@@ -18,6 +19,8 @@ pub enum Message {
     /// From a replica of release 0.1 or 0.2 that holds no mirror to its leader, periodically.
     Standby,
     Assignment(Assignment),
+    /// From one holder to another, which answers only if it can.
+    CopyRequest(CopyRequest),
 }
 
 impl Format for Message {
@@ -25,7 +28,9 @@ impl Format for Message {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Region(RegionMessage::LinkedPush(_)) => ProtocolVersion::V3,
+            Self::Region(RegionMessage::LinkedPush(_))
+            | Self::CopyRequest(_)
+            | Self::Holder(HolderMessage::CopyReply(_)) => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
     }
@@ -78,12 +83,30 @@ pub struct OriginStatus {
     pub scan: Option<(SessionId, u64)>,
 }
 
-/// From a leader to a holder.
+/// From a leader to a holder, except that any holder can send a [`CopyReply`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum HolderMessage {
     Target(Target),
     Delta { origin: RegionId, delta: Delta },
     ScanChunk { origin: RegionId, chunk: ScanChunk },
+    CopyReply(CopyReply),
+}
+
+/// Asks for the accounts of `origin` at `checkpoint`, from `first_id` on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub origin: RegionId,
+    pub checkpoint: u64,
+    pub first_id: AccountId,
+}
+
+/// The requested accounts below `next_id`, or all the rest without one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyReply {
+    pub request: CopyRequest,
+    pub head: PinnedHead,
+    pub accounts: Chunk,
+    pub next_id: Option<AccountId>,
 }
 
 /// From one region's leader to another's.
@@ -151,19 +174,12 @@ pub struct ScanChunk {
 pub struct Outbox(pub Vec<MirrorOutput>);
 
 impl Outbox {
+    pub fn send_to_replica(&mut self, replica: u8, message: &Message) {
+        self.0.push(MirrorOutput::SendToReplica(replica, message.encode().into()));
+    }
+
     pub fn send_to_holder(&mut self, holder: u8, message: HolderMessage) {
-        self.0.push(MirrorOutput::SendToReplica(holder, Message::Holder(message).encode().into()));
-    }
-
-    pub fn send_to_leader(&mut self, leader: u8, status: HolderStatus) {
-        self.0.push(MirrorOutput::SendToReplica(leader, Message::Status(status).encode().into()));
-    }
-
-    pub fn send_assignment(&mut self, replica: u8, assignment: Assignment) {
-        self.0.push(MirrorOutput::SendToReplica(
-            replica,
-            Message::Assignment(assignment).encode().into(),
-        ));
+        self.send_to_replica(holder, &Message::Holder(message));
     }
 
     pub fn send_to_region(&mut self, region: RegionId, lane: Lane, message: RegionMessage) {

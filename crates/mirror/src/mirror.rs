@@ -16,7 +16,7 @@ use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, Prober};
-use crate::message::{LinkedDelta, Message, Outbox};
+use crate::message::{HolderMessage, LinkedDelta, Message, Outbox};
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
@@ -33,6 +33,8 @@ pub struct MirrorConfig {
     pub region: RegionId,
     /// The replica's index.
     pub replica: u8,
+    /// Unique to the data directory. An earlier cluster can have had the same trust root.
+    pub directory_id: Hash,
 }
 
 impl MirrorConfig {
@@ -167,6 +169,14 @@ impl Mirror {
             Ok(Message::Standby) => {
                 self.run_as_leader(now, |leader, context| leader.handle_standby(context, from));
             }
+            Ok(Message::CopyRequest(request)) => {
+                // A replica that follows no leader may have the disk of another cluster.
+                if self.leader_replica.is_some()
+                    && let Some(reply) = self.reader.read_accounts(request)
+                {
+                    self.outbox.send_to_holder(from, HolderMessage::CopyReply(reply));
+                }
+            }
             Ok(Message::Assignment(_)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
@@ -242,15 +252,18 @@ impl Mirror {
     fn run_holder_step(&mut self, now_ms: u64) -> io::Result<()> {
         if self.open_store_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
             let store = Store::open(&self.config, &self.disk, self.reader.clone())?;
-            self.holder = Some(Holder::new(store, self.buffers.len()));
+            self.holder = Some(Holder::new(store, &self.config));
         }
         let Some(holder) = &mut self.holder else { return Ok(()) };
-        let readable_checkpoint = self.view.as_ref().map_or(0, |view| view.readable_checkpoint);
-        holder.run_step(now_ms, readable_checkpoint, self.backlog.should_defer(now_ms))?;
+        let (view, should_defer) = (self.view.as_deref(), self.backlog.should_defer(now_ms));
+        holder.run_step(now_ms, view, should_defer)?;
+        if let Some(view) = view {
+            holder.poll_copies(now_ms, view, should_defer, &mut self.outbox);
+        }
         if let Some(leader) = self.leader_replica
             && let Some(status) = holder.poll_status(now_ms)
         {
-            self.outbox.send_to_leader(leader, status);
+            self.outbox.send_to_replica(leader, &Message::Status(status));
         }
         Ok(())
     }

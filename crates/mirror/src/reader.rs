@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use zledger_types::{AccountId, RemoteAccount};
 
+use crate::message::{CopyReply, CopyRequest};
 use crate::store::Contents;
 
 /// Where [`MirrorReader::verify_next`] continues. The default is the start.
@@ -54,6 +55,11 @@ impl MirrorReader {
         };
         cursor.page_index += 1;
         layer.verify_page(page).inspect_err(|error| layer.mark_damaged(error)).map(Some)
+    }
+
+    pub(crate) fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {
+        let contents = self.contents.read().clone();
+        contents.read_accounts(request)
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

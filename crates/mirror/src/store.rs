@@ -4,6 +4,7 @@
 //! error the store must be dropped and opened again.
 
 mod contents;
+mod cursor;
 mod files;
 mod layer;
 mod manifest;
@@ -15,8 +16,8 @@ use std::sync::Arc;
 use zledger_storage::Disk;
 use zledger_types::Hash;
 
-pub use self::contents::Contents;
-use self::contents::{PinnedCheckpoint, PinnedHead};
+use self::contents::PinnedCheckpoint;
+pub use self::contents::{Contents, PinnedHead};
 use self::files::FileSet;
 use self::layer::Layer;
 pub use self::layer::LayerWriter;
@@ -32,7 +33,9 @@ const MAX_LAYER_COUNT: usize = 256;
 
 /// See the module documentation.
 pub struct Store {
-    ledger: Hash,
+    /// What the next manifest has as [`Manifest::owner`].
+    owner: Hash,
+    directory_id: Hash,
     own_region: usize,
     reader: MirrorReader,
     files: FileSet,
@@ -54,7 +57,7 @@ impl Store {
     ) -> io::Result<Self> {
         let (ledger, region_count) = (config.genesis.id(), config.genesis.regions().len());
         let manifest_slots = ManifestSlots::open(disk.as_ref())?;
-        let manifest = manifest_slots.recover_latest(ledger)?;
+        let manifest = manifest_slots.recover_latest(&[ledger, config.directory_id])?;
         let files = FileSet::open(disk.clone())?;
         let mut contents = Contents {
             layers: vec![Vec::new(); region_count],
@@ -74,7 +77,8 @@ impl Store {
         }
         reader.publish(contents.clone());
         Ok(Self {
-            ledger,
+            owner: if manifest.owner == config.directory_id { manifest.owner } else { ledger },
+            directory_id: config.directory_id,
             own_region: config.region.index(),
             reader,
             files,
@@ -85,6 +89,11 @@ impl Store {
             merge: None,
             is_dirty: true,
         })
+    }
+
+    /// Makes the files valid only in this data directory. Releases 0.1 and 0.2 then discard them.
+    pub fn bind_to_directory(&mut self) {
+        self.is_dirty |= std::mem::replace(&mut self.owner, self.directory_id) != self.directory_id;
     }
 
     /// Returns the highest height at which the store has the exact accounts of `origin`.
@@ -140,7 +149,7 @@ impl Store {
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {
             return Ok(());
         }
-        if checkpoints.len() == MAX_PINNED_CHECKPOINTS {
+        while checkpoints.len() >= MAX_PINNED_CHECKPOINTS {
             // The first one may be the readable checkpoint.
             checkpoints.remove(1);
         }
@@ -160,6 +169,60 @@ impl Store {
         }
         *height = head.height.max(*height);
         Some(PinnedHead { layer_height, time_ms: head.time_ms })
+    }
+
+    pub fn get_readable_checkpoint(&self) -> u64 {
+        self.contents.readable_checkpoint
+    }
+
+    /// Returns whether the store has `origin` at the readable checkpoint.
+    pub fn is_readable(&self, origin: usize) -> bool {
+        self.contents.find_state(origin, self.contents.readable_checkpoint).is_some()
+    }
+
+    /// Translates another holder's `head` if the top layer has the same accounts, or it has none.
+    pub fn find_equal_head(&self, origin: usize, head: PinnedHead) -> Option<PinnedHead> {
+        let layer_height = self.contents.get_top_height(origin);
+        match head.layer_height {
+            0 => Some(head),
+            height => (layer_height..=self.heights[origin])
+                .contains(&height)
+                .then_some(PinnedHead { layer_height, ..head }),
+        }
+    }
+
+    /// Replaces the layers up to `height` with one that has every account. No pinned checkpoint's
+    /// head may be below `height`.
+    pub fn replace_lower_layers(
+        &mut self,
+        origin: usize,
+        writer: LayerWriter,
+        height: u64,
+    ) -> io::Result<()> {
+        let Contents { layers, checkpoints, .. } = &mut self.contents;
+        let lower_count = layers[origin].partition_point(|layer| layer.height() <= height);
+        layers[origin].splice(..lower_count, [Arc::new(writer.finish(height)?)]);
+        for head in checkpoints.iter_mut().filter_map(|pinned| pinned.heads[origin].as_mut()) {
+            head.layer_height = head.layer_height.max(height);
+        }
+        self.heights[origin] = self.heights[origin].max(height);
+        self.merge = None;
+        self.is_dirty = true;
+        Ok(())
+    }
+
+    /// Adds `head`, whose layers the store has, to checkpoint `number` if that is still readable.
+    pub fn pin_copy(&mut self, origin: usize, number: u64, head: PinnedHead) -> io::Result<()> {
+        if number != self.contents.readable_checkpoint {
+            return Ok(());
+        }
+        let checkpoints = &mut self.contents.checkpoints;
+        if checkpoints.first().is_none_or(|first| first.number != number) {
+            checkpoints
+                .insert(0, PinnedCheckpoint { number, heads: vec![None; self.heights.len()] });
+        }
+        checkpoints[0].heads[origin] = Some(head);
+        self.commit()
     }
 
     /// Unpins the checkpoints below `number`.
@@ -194,7 +257,7 @@ impl Store {
             self.merge = Some(Merge::new(plan, &self.contents, writer));
         }
         if let Some(merge) = &mut self.merge {
-            let chunk = merge.read_chunk();
+            let chunk = merge.cursor.read_chunk();
             pacer.charge(&chunk);
             merge.writer.append(&chunk)?;
         }
@@ -230,7 +293,7 @@ impl Store {
         self.manifest_sequence += 1;
         let describe = |layers: &Vec<Arc<Layer>>| layers.iter().map(|l| l.descriptor).collect();
         self.manifest_slots.write(&Manifest {
-            ledger: self.ledger,
+            owner: self.owner,
             sequence: self.manifest_sequence,
             layers: self.contents.layers.iter().map(describe).collect(),
             checkpoints: self.contents.checkpoints.clone(),

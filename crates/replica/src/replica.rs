@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_merkle::hash_leaf;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
 use zledger_types::{Genesis, MemberSet, Signer};
@@ -69,6 +70,7 @@ impl<P: Ports> Replica<P> {
             genesis: genesis.clone(),
             region: signer.region,
             replica: signer.replica,
+            directory_id: hash_leaf(&health.get_identity().index_secret),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
         let (secret, cache_weight) =

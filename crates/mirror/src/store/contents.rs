@@ -5,7 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::{AccountId, RemoteAccount};
 
+use super::cursor::AccountCursor;
 use super::layer::Layer;
+use crate::message::{CopyReply, CopyRequest};
 
 /// A checkpoint whose state is retained: no merge removes a layer boundary that it refers to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,18 +41,31 @@ pub struct Contents {
 impl Contents {
     /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged.
     pub fn read_account(&self, id: AccountId, number: u64) -> Option<RemoteAccount> {
-        let origin = id.region().index();
-        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number)?;
-        let head = (*checkpoint.heads.get(origin)?)?;
-        let layers = self.layers[origin].iter().filter(|layer| layer.height() <= head.layer_height);
+        let (head, layers) = self.find_state(id.region().index(), number)?;
         let mut account = None;
-        for layer in layers.rev() {
+        for layer in layers.iter().rev() {
             account = layer.find_account(id).inspect_err(|error| layer.mark_damaged(error)).ok()?;
             if account.is_some() {
                 break;
             }
         }
         Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms })
+    }
+
+    /// Returns `None` like [`Self::read_account`].
+    pub fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {
+        let (head, layers) = self.find_state(request.origin.index(), request.checkpoint)?;
+        let mut cursor = AccountCursor::new(layers, request.first_id);
+        let accounts = cursor.read_chunk();
+        let is_intact = !layers.iter().any(|layer| layer.is_damaged());
+        is_intact.then(|| CopyReply { request, head, accounts, next_id: cursor.get_next_id() })
+    }
+
+    /// Returns the head and the layers of `origin` at checkpoint `number`, if they are pinned.
+    pub fn find_state(&self, origin: usize, number: u64) -> Option<(PinnedHead, &[Arc<Layer>])> {
+        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number)?;
+        let (head, layers) = ((*checkpoint.heads.get(origin)?)?, &self.layers[origin]);
+        Some((head, &layers[..layers.partition_point(|layer| layer.height() <= head.layer_height)]))
     }
 
     /// Returns the height of the highest layer of `origin`, or 0.

@@ -23,7 +23,7 @@ pub struct LayerDescriptor {
 #[derive(Serialize, Deserialize)]
 pub struct PageEntry {
     first_id: AccountId,
-    last_id: AccountId,
+    pub last_id: AccountId,
     extent: Extent,
 }
 

@@ -21,7 +21,8 @@ const MAX_MANIFEST_BYTES: u64 = 16 << 20;
 /// Its version also covers the formats of pages and layer indexes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
-    pub ledger: Hash,
+    /// The ledger id, or from protocol version 3 on the id of the data directory.
+    pub owner: Hash,
     /// Increases by one with each commit.
     pub sequence: u64,
     /// Indexed by region, lowest first.
@@ -48,18 +49,18 @@ impl ManifestSlots {
         Ok(Self([open_slot(SLOT_NAMES[0])?, open_slot(SLOT_NAMES[1])?]))
     }
 
-    /// Returns the newest valid manifest of `ledger`, or an empty one.
+    /// Returns the newest valid manifest of any of `owners`, or an empty one.
     ///
     /// It is written again, because after a killed process or a failed sync it may be only in the
     /// page cache, and the next commit overwrites the other file.
-    pub fn recover_latest(&self, ledger: Hash) -> io::Result<Manifest> {
-        let Some(manifest) = self.read_latest(ledger) else { return Ok(Manifest::default()) };
+    pub fn recover_latest(&self, owners: &[Hash]) -> io::Result<Manifest> {
+        let Some(manifest) = self.read_latest(owners) else { return Ok(Manifest::default()) };
         self.write(&manifest).map(|()| manifest)
     }
 
-    fn read_latest(&self, ledger: Hash) -> Option<Manifest> {
+    fn read_latest(&self, owners: &[Hash]) -> Option<Manifest> {
         (self.0.iter().filter_map(|file| read_slot(file.as_ref())))
-            .filter(|manifest| manifest.ledger == ledger)
+            .filter(|manifest| owners.contains(&manifest.owner))
             .max_by_key(|manifest| manifest.sequence)
     }
 
@@ -90,7 +91,7 @@ mod tests {
     #[test]
     fn recovered_manifest_survives_a_power_cut() {
         let recover_sequence = |disk: &MemoryDisk| {
-            ManifestSlots::open(disk).unwrap().recover_latest(Hash::default()).unwrap().sequence
+            ManifestSlots::open(disk).unwrap().recover_latest(&[Hash::default()]).unwrap().sequence
         };
         for seed in 0..20 {
             let disk = MemoryDisk::new();

@@ -90,7 +90,12 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
     let create_replica = |replica| {
         let memory_disk = MemoryDisk::new();
         Replica {
-            config: MirrorConfig { genesis: genesis.clone(), region, replica },
+            config: MirrorConfig {
+                genesis: genesis.clone(),
+                region,
+                replica,
+                directory_id: Hash([replica + 1; 32]),
+            },
             disk: Arc::new(memory_disk.clone()),
             memory_disk,
             counters: Arc::default(),

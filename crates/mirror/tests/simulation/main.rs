@@ -169,13 +169,12 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     cluster.run_for(2000);
     // Without their buffers, neither leader can supply region 2's accounts.
     cluster.start_replica(1, 0);
-    for holder in (0..REPLICA_COUNT).filter(|&holder| holder != 2) {
+    for holder in 0..REPLICA_COUNT {
         cluster.replace_disk(0, holder, MemoryDisk::new());
     }
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
     assert!(!cluster.verify_read(0, 1, 2, 0));
-    assert!((0..2100).all(|index| cluster.verify_read(0, 2, 2, index)));
 
     cluster.regions[2].is_cut_off = false;
     cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
@@ -191,6 +190,15 @@ fn damaged_page_is_detected_and_rebuilt() {
     assert!(!(0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
     cluster.run_until_current(10_000, &[0]);
     assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
+}
+
+#[test]
+fn files_of_an_earlier_cluster_with_the_same_trust_root_are_discarded() {
+    let earlier_disk = start_loaded_cluster(&[3000; 3]).regions[0].replicas[2].memory_disk.clone();
+    let mut cluster = start_loaded_cluster(&[2000; 3]);
+    cluster.replace_disk(0, 1, earlier_disk);
+    cluster.run_until_current(10_000, &[0]);
+    assert!((0..3000).all(|index| cluster.verify_read(0, 1, 1, index)));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Neither an outage nor a minority's crash gets a remote read refused.
 
+use zledger_storage::MemoryDisk;
+
 use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::{ALL_REGIONS, start_loaded_cluster};
 
@@ -48,4 +50,21 @@ fn region_stays_readable_if_its_last_changes_cannot_be_pulled() {
     run_with_reads(&mut cluster, 20_000);
     cluster.regions[2].is_cut_off = false;
     cluster.run_until_current(6000, ALL_REGIONS);
+}
+
+#[test]
+fn reads_continue_while_every_disk_is_replaced_in_an_outage() {
+    for cut_off_region in [0, 2] {
+        let mut cluster = start_loaded_cluster(&[200, 200, 100_000]);
+        cluster.run_for(3000);
+        cluster.regions[cut_off_region].is_cut_off = true;
+        run_with_reads(&mut cluster, 2000);
+        for minority in [0..3, 3..6, 6..7] {
+            minority.for_each(|replica| cluster.replace_disk(0, replica, MemoryDisk::new()));
+            run_with_reads(&mut cluster, 10_000);
+        }
+        assert!((0..100_100).all(|index| cluster.verify_read(0, 6, 2, index)));
+        cluster.regions[cut_off_region].is_cut_off = false;
+        cluster.run_until_current(6000, ALL_REGIONS);
+    }
 }

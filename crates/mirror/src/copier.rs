@@ -1,0 +1,110 @@
+//! Copies an origin's accounts from another holder of the region, when no other region supplies
+//! them. Without this, each disk that is lost in an outage would leave one copy fewer.
+//!
+//! The source keeps no state. Each request names the next account id, so any holder can answer it.
+
+use std::io;
+
+use zledger_types::{AccountId, RegionId, RegionView};
+
+use crate::message::{CopyReply, CopyRequest, Message, Outbox};
+use crate::pacer::Pacer;
+use crate::store::{LayerWriter, Store};
+
+/// A copy starts once the origin has been unreadable, without progress, for this long.
+const COPY_DELAY_MS: u64 = 3000;
+/// The next holder is asked after this long.
+const REQUEST_TIMEOUT_MS: u64 = 500;
+
+/// A copy of the accounts at `height`, of which those below `next_id` are written.
+struct PartialCopy {
+    height: u64,
+    next_id: AccountId,
+    writer: LayerWriter,
+}
+
+/// The requesting end, for one origin.
+pub struct Copier {
+    origin: RegionId,
+    /// The store's height for `origin` at the last poll.
+    height: Option<u64>,
+    request_at_ms: u64,
+    /// The holder that was asked last, and whether it has answered.
+    source: (u8, bool),
+    copy: Option<PartialCopy>,
+}
+
+impl Copier {
+    pub fn new(origin: RegionId) -> Self {
+        Self { origin, height: None, request_at_ms: 0, source: (0, false), copy: None }
+    }
+
+    /// Sends a request if one is due. `is_deferred` cancels the copy in favor of other work.
+    pub fn poll_request(
+        &mut self,
+        now_ms: u64,
+        view: &RegionView,
+        store: &Store,
+        is_deferred: bool,
+        outbox: &mut Outbox,
+    ) {
+        let (origin, checkpoint) = (self.origin, view.readable_checkpoint);
+        let height = store.get_height(origin.index());
+        let has_progress = self.height.replace(height) != Some(height);
+        let is_needed = checkpoint > 0
+            && view.peers[origin.index()].alarm.is_none()
+            && !store.is_readable(origin.index());
+        if has_progress || is_deferred || !is_needed {
+            (self.request_at_ms, self.copy) = (now_ms + COPY_DELAY_MS, None);
+        }
+        if now_ms < self.request_at_ms {
+            return;
+        }
+        let first_source = self.source.0.wrapping_add(u8::from(!self.source.1));
+        let members = view.membership.get_current().members.keys().copied();
+        let Some(source) = members.min_by_key(|member| member.wrapping_sub(first_source)) else {
+            return;
+        };
+        (self.source, self.request_at_ms) = ((source, false), now_ms + REQUEST_TIMEOUT_MS);
+        let request = CopyRequest { origin, checkpoint, first_id: self.get_next_id() };
+        outbox.send_to_replica(source, &Message::CopyRequest(request));
+    }
+
+    pub fn apply_reply(
+        &mut self,
+        now_ms: u64,
+        CopyReply { request, head, accounts, next_id }: CopyReply,
+        store: &mut Store,
+        pacer: &mut Pacer,
+    ) -> io::Result<()> {
+        let (origin, height) = (self.origin.index(), head.layer_height);
+        // A reply from before a restart can be newer than a pinned checkpoint.
+        let is_too_new = request.checkpoint > store.get_readable_checkpoint();
+        if is_too_new || request.first_id != self.get_next_id() || store.is_readable(origin) {
+            return Ok(());
+        }
+        (self.source.1, self.request_at_ms) = (true, now_ms + COPY_DELAY_MS);
+        let copy = self.copy.take();
+        if let Some(head) = store.find_equal_head(origin, head) {
+            return store.pin_copy(origin, request.checkpoint, head);
+        }
+        let mut writer = match copy {
+            None => store.create_writer(next_id.is_some())?,
+            Some(copy) if copy.height == height => copy.writer,
+            Some(_) => return Ok(()),
+        };
+        pacer.charge(&accounts);
+        writer.append(&accounts)?;
+        if let Some(next_id) = next_id {
+            (self.copy, self.request_at_ms) =
+                (Some(PartialCopy { height, next_id, writer }), now_ms);
+            return Ok(());
+        }
+        store.replace_lower_layers(origin, writer, height)?;
+        store.pin_copy(origin, request.checkpoint, head)
+    }
+
+    fn get_next_id(&self) -> AccountId {
+        self.copy.as_ref().map_or(AccountId::from_bits(0), |copy| copy.next_id)
+    }
+}
