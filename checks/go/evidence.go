@@ -23,17 +23,18 @@ type commitment struct {
 	hasRoots bool
 }
 
+// verifyWitness also accepts retired keys. Those of all sets are valid at height 0.
 func (root *trustRoot) verifyWitness(w witness) (commitment, error) {
 	switch {
 	case w.Receipt != nil:
 		header := w.Receipt.Header
-		return commitment{header.Region, [2]treeHead{{Size: header.Height}}, false}, root.verifyDecodedReceipt(w.Receipt)
+		return commitment{header.Region, [2]treeHead{{Size: header.Height}}, false}, root.verifyDecodedReceipt(w.Receipt, 0)
 	case w.Head != nil:
 		h := w.Head.Head
-		return commitment{h.Region, [2]treeHead{h.Blocks, h.Checkpoints}, true}, root.verifyCertifiedHead(w.Head)
+		return commitment{h.Region, [2]treeHead{h.Blocks, h.Checkpoints}, true}, root.verifyAlarmHead(w.Head)
 	default:
 		s := w.Statement.Statement
-		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, s.Blocks.Size, w.Statement.Signature)
+		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, 0, w.Statement.Signature)
 	}
 }
 
