@@ -201,11 +201,9 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
     let payment = payment.as_deref();
     // The id of a transfer that was sent as JSON stands for the UETR of a pacs.008.
     let payment_type = payment.map_or(PaymentType::Customer, |it| it.payment_type);
-    let (own_name, has_uetr) = (ids.uetr.map_or("OrgnlTxId", |_| "OrgnlUETR"), ids.uetr.is_some());
-    require_match(
-        own_name,
-        ids.derive_transfer_id(payment_type).is_none_or(|id| id == transfer.id),
-    )?;
+    let has_uetr = ids.uetr.is_some();
+    let has_derived_id = ids.derive_transfer_id(payment_type) == Some(transfer.id);
+    require_match("OrgnlUETR", !has_uetr || has_derived_id)?;
 
     let [end_to_end_id, transaction_id, instruction_id] =
         [&ids.end_to_end_id, &ids.transaction_id, &ids.instruction_id]
@@ -224,9 +222,10 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
         };
         comparisons.push(("OrgnlEndToEndId", is_match));
     }
-    if let Some(id) = transaction_id.filter(|_| has_uetr) {
+    if let Some(id) = transaction_id.filter(|_| has_uetr || !has_derived_id) {
         let is_match = payment.and_then(PaymentDetails::get_transaction_id).map(|it| it == id);
-        comparisons.push(("OrgnlTxId", is_match.or_else(|| compare_digest(id))));
+        let is_match = is_match.or_else(|| compare_digest(id));
+        comparisons.push(("OrgnlTxId", is_match.or((!has_uetr).then_some(false))));
     }
     if let Some(id) = instruction_id {
         let is_match = payment.is_some_and(|it| {

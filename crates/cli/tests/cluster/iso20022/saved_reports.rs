@@ -47,6 +47,21 @@ async fn each_edit_of_a_saved_report_fails() {
         let output = cluster.run_failing(VERIFY).await;
         assert!(output.contains(expected), "{output}");
     }
+    let ids = format!("<OrgnlTxId>T-1</OrgnlTxId><ClrSysRef>{}</ClrSysRef>", settled.uetr.simple());
+    let query =
+        settled.format_status_request().replace(&format!("<OrgnlUETR>{uetr}</OrgnlUETR>"), &ids);
+    send_message("bank-1", query).await;
+    for ids in ["", "<TxId>T-3</TxId>", "<InstrId>I-3</InstrId><TxId>NOTPROVIDED</TxId>"] {
+        let message = format_message(&[&settled]).replace(&format!("<UETR>{uetr}</UETR>"), ids);
+        let (report, _) =
+            send_message("bank-1", message.replace(">E<", &format!(">E-{}<", ids.len()))).await;
+        let edited = match report.contains("T-3") {
+            true => report.replace(">T-3<", ">T-4<"),
+            false => report.replace(">E-", ">F-"),
+        };
+        std::fs::write(&path, edited).unwrap();
+        assert!(cluster.run_failing(VERIFY).await.contains("Id differs"), "{ids}");
+    }
     let (_, output) = send_message("bank-1", message.replace("I-1", "I-2")).await;
     assert!(output.contains("OrgnlInstrId is not verified"), "{output}");
 }
