@@ -19,8 +19,12 @@ no later deadline.
 `undecidable_deadline_defers_only_the_holds_from_its_source`.
 
 The simulator required every hold to be resolved while clocks stayed wrong, which is this bug. It now
-excuses a channel only while its next parcel can have a deadline below the leader's upper bound. After
+excuses a channel only while its next parcel can have a deadline between the leader's bounds. After
 the correction it requires every hold to be resolved and every time to be confirmed. Its required
 local writes have no deadline in runs that step clocks.
+
+Seed 5300039 showed that, among voters of release 0.1.0, a minority that was behind made ledger time
+look ahead and stopped a channel. Only a majority can now do that. With those voters, which send no
+samples, no bound exists, so such a minority can still make the time late.
 
 **Cost.** One undecidable deadline delays its channel until the clocks are corrected.

@@ -77,9 +77,15 @@ impl World {
     /// leader of `to` from judging.
     pub fn is_waiting_for_time(&self, from: RegionId, to: RegionId) -> bool {
         let has_undecidable_deadline = |status: &ReplicaStatus| {
-            let bounds = status.clock.bounds.filter(|_| status.leader == Some(status.replica));
+            let ClockStatus { unix_ms, ledger_lead_ms, bounds, source, .. } = status.clock;
+            let ledger_ms =
+                if ledger_lead_ms > MAX_LEAD_MS as u64 { unix_ms + ledger_lead_ms } else { 0 };
+            let (earliest_ms, latest_ms) =
+                bounds.map_or((unix_ms, 0), |it| (it.earliest_ms, it.latest_ms));
             let mut deadlines_ms = self.checker.list_next_deadlines_ms(from, to);
-            bounds.is_some_and(|bounds| deadlines_ms.any(|it| it < bounds.latest_ms))
+            status.leader == Some(status.replica)
+                && source != TimeSource::Minority
+                && deadlines_ms.any(|it| (earliest_ms..latest_ms.max(ledger_ms)).contains(&it))
         };
         self.has_stepped_clocks()
             && self.list_replicas(to).any(|it| self.is_true_on(&[it], has_undecidable_deadline))

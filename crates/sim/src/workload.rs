@@ -143,7 +143,7 @@ impl World {
         let link = (transfer.debit_account.region(), transfer.credit_account.region());
         let open_count = self.checker.count_open_holds(|from, to| (from, to) == link);
         // A region has one bank, whose share is half of the outbox.
-        !self.is_link_up(link.0, link.1)
+        (!self.is_link_up(link.0, link.1) || self.is_waiting_for_time(link.0, link.1))
             && 2 * (open_count + 1) > self.scenario.settings.link.max_buffered_count
     }
 

@@ -153,7 +153,9 @@ impl Node {
 /// Returns the deadlines that a block at the Unix time `ledger_ms` could judge wrongly.
 fn find_undecidable_deadlines(status: &ClockStatus, ledger_ms: u64) -> Range<u64> {
     let earliest_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
-    let is_ledger_ahead = earliest_ms > 0 && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
+    let has_majority = !matches!(status.source, TimeSource::Minority | TimeSource::None);
+    let is_ledger_ahead =
+        has_majority && earliest_ms > 0 && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
     let start_ms = if is_ledger_ahead { earliest_ms } else { ledger_ms };
     start_ms..status.bounds.map_or(0, |it| it.latest_ms).max(ledger_ms)
 }
