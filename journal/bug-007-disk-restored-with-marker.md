@@ -9,13 +9,18 @@ With three stale replicas it elected a leader, and settled transfers were lost a
 
 **Fix.** The marker file has the time of its write. Only the kernel sets a file's change time, so a
 copy that is put back, as a new file or in place, has a later one. If that is 250 ms or more after the
-stated time, the marker is ignored, and the election waits for every voter. An inode number would miss a
-copy in place. A marker of an earlier release has no time and is accepted, so that an upgrade is no reboot.
+stated time, the marker is ignored, and the election waits for every voter. The file also names its
+own inode.
 
-**Test.** `replica_faults::disk_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority`.
+The first version had only the time, and accepted the markers of earlier releases. An independent test of
+that fix lost transfers with a copy that was made at once and later renamed, and with a copy from before
+an upgrade. Either check alone is not enough: the inode misses a copy in place.
+
+**Test.** `replica_faults::disk_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority`, and
+`renamed_copy_and_marker_of_an_earlier_release_prove_nothing`.
 
 **Cost.** Two clock reads for each marker write. A `chmod` or `chown` of the file while the replica is
-stopped acts like a reboot.
+stopped acts like a reboot, and so does the first start after release 0.1 or 0.2.
 
 **What cannot be fixed.** A virtual machine that resumes from a memory snapshot, or a file system that
 is rolled back below the kernel together with the runtime directory, keeps the change time. That

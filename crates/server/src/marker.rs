@@ -2,9 +2,9 @@
 //!
 //! An unsynced file on a disk is still written back, and so can be restored together with the data
 //! directory, as in an image of the machine. It would then prove that rolled-back directory. So the
-//! file names the boot in which it was written, and is ignored in any other. It also has the time
-//! of its write. A copy that is put back within one boot has a later change time, which only the
-//! kernel can set, and is ignored too.
+//! file names the boot in which it was written, and is ignored in any other. It also has its inode
+//! number and the time of its write. A copy from the same boot has another inode, or a later change
+//! time, which only the kernel can set, and is ignored too.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -25,11 +25,12 @@ pub fn get_marker_path(directory: &Path, signer: &Signer) -> PathBuf {
     directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica))
 }
 
-/// Holds the boot id, a length byte, the marker and the Unix time in milliseconds. One small write
-/// is atomic when the process is killed.
+/// Holds the boot id, a length byte, the marker, the inode number and the Unix time in
+/// milliseconds. One small write is atomic when the process is killed.
 pub(crate) struct MarkerFile {
     file: File,
     boot_id: Vec<u8>,
+    inode: [u8; 8],
 }
 
 impl MarkerFile {
@@ -50,9 +51,9 @@ impl MarkerFile {
         file.read_to_end(&mut contents)?;
         let metadata = file.metadata()?;
         let changed_at_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
-        // During an upgrade from release 0.1 or 0.2, the file has no time.
+        let inode = metadata.ino().to_le_bytes();
         let is_original = |rest: &[u8]| {
-            rest.first_chunk().is_none_or(|&time| {
+            rest.strip_prefix(&inode).and_then(<[u8]>::first_chunk).is_some_and(|&time| {
                 let delay_ms = changed_at_ms.saturating_sub(i64::from_le_bytes(time));
                 WRITE_DELAY_RANGE_MS.contains(&delay_ms)
             })
@@ -60,7 +61,7 @@ impl MarkerFile {
         let marker = (contents.strip_prefix(&*boot_id).and_then(<[u8]>::split_first))
             .and_then(|(&length, rest)| rest.split_at_checked(length.into()))
             .and_then(|(marker, rest)| is_original(rest).then_some(marker));
-        Ok((Self { file, boot_id }, marker.map(<[u8]>::to_vec)))
+        Ok((Self { file, boot_id, inode }, marker.map(<[u8]>::to_vec)))
     }
 
     pub fn store(&self, marker: &[u8]) -> io::Result<()> {
@@ -68,7 +69,8 @@ impl MarkerFile {
         // A pause of the process between the two steps would make the file look like a copy.
         loop {
             let time_ms = read_kernel_time_ms();
-            let contents = [&*self.boot_id, &[length], marker, &time_ms.to_le_bytes()].concat();
+            let contents =
+                [&*self.boot_id, &[length], marker, &self.inode, &time_ms.to_le_bytes()].concat();
             self.file.write_all_at(&contents, 0)?;
             if WRITE_DELAY_RANGE_MS.contains(&(read_kernel_time_ms() - time_ms)) {
                 return Ok(());
@@ -98,5 +100,18 @@ mod tests {
         file.store(b"marker").unwrap();
         assert_eq!(open_in_boot("boot 1").1, Some(b"marker".to_vec()));
         assert_eq!(open_in_boot("boot 2").1, None);
+    }
+
+    #[test]
+    fn renamed_copy_and_marker_of_an_earlier_release_prove_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, copy] = ["marker", "copy"].map(|name| directory.path().join(name));
+        let open_marker = || MarkerFile::open_in_boot(&path, "boot".into()).unwrap();
+        open_marker().0.store(b"marker").unwrap();
+        fs::copy(&path, &copy).unwrap();
+        fs::rename(&copy, &path).unwrap();
+        assert_eq!(open_marker().1, None);
+        fs::write(&path, b"boot\x06marker").unwrap();
+        assert_eq!(open_marker().1, None);
     }
 }
