@@ -208,7 +208,8 @@ type reference struct {
 
 type paymentWithOrigin struct {
 	Payment       payment
-	Fingerprint   [8]byte
+	MessageDigest [8]byte
+	ContentDigest [8]byte
 	SettlementDay *uint32
 	IsFlagged     bool
 }

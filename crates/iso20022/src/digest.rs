@@ -7,51 +7,30 @@
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use zledger_types::{BankIdentifier, TransferId};
+use zledger_types::{BankIdentifier, PaymentType, TransferId};
 
 use crate::amount::Decimal;
+use crate::spelling::Spelling;
 use crate::xml::Element;
 
 /// Children of a transaction that are hashed separately, or that a resend may renew.
 const EXCLUDED_NAMES: [&str; 4] = ["PmtId", "IntrBkSttlmDt", "SttlmTmIndctn", "SplmtryData"];
-/// The elements that version 03 of the schemas renamed: the parent, the old name and the new name.
-const RENAMED_ELEMENTS: [[&str; 3]; 3] =
-    [["FinInstnId", "BIC", "BICFI"], ["OrgId", "BICOrBEI", "AnyBIC"], ["ChrgsInf", "Pty", "Agt"]];
-
-/// The names under which [`RENAMED_ELEMENTS`] are hashed.
-#[derive(Clone, Copy)]
-pub(crate) enum Spelling {
-    /// Those of the message, as in every stored digest.
-    Unchanged,
-    Old,
-    New,
-}
-
-impl Spelling {
-    pub const ALL: [Self; 3] = [Self::Unchanged, Self::Old, Self::New];
-
-    fn convert_name<'a>(self, parent: &str, name: &'a str) -> &'a str {
-        let row = RENAMED_ELEMENTS.iter().find(|row| row[0] == parent && row[1..].contains(&name));
-        match (self, row) {
-            (Self::Old, Some([_, name, _])) | (Self::New, Some([_, _, name])) => name,
-            _ => name,
-        }
-    }
-}
 
 /// A child of a transaction, encoded in each [`Spelling`]. Clones share the encodings.
 #[derive(Clone, Debug)]
-pub(crate) struct EncodedElement([Arc<str>; 3]);
+pub(crate) struct EncodedElement([Arc<str>; Spelling::ALL.len()]);
 
 impl EncodedElement {
     pub fn new(element: &Element) -> Self {
-        let texts = Spelling::ALL.map(|spelling| {
+        let mut texts = Vec::<Arc<str>>::new();
+        Self(Spelling::ALL.map(|spelling| {
             let mut text = String::new();
-            encode_element(&element.name, element, spelling, &mut text);
+            encode_element(spelling.convert_name("", &element.name), element, spelling, &mut text);
+            let text =
+                texts.iter().find(|it| ***it == *text).cloned().unwrap_or_else(|| text.into());
+            texts.push(text.clone());
             text
-        });
-        let unchanged = Arc::<str>::from(texts[0].as_str());
-        Self(texts.map(|text| if *text == *unchanged { unchanged.clone() } else { text.into() }))
+        }))
     }
 
     fn get_name(&self) -> &str {
@@ -73,6 +52,14 @@ impl Content {
         Self(elements)
     }
 
+    /// Iterates over the spellings whose encodings of the content differ.
+    pub fn list_spellings(&self) -> impl Iterator<Item = Spelling> {
+        Spelling::ALL.into_iter().filter(|&spelling| {
+            let index = spelling as usize;
+            !(0..index).any(|other| self.0.iter().all(|it| Arc::ptr_eq(&it.0[other], &it.0[index])))
+        })
+    }
+
     /// Hashes the content with the transfer `id` and `texts`.
     pub fn compute_digest<'a>(
         &self,
@@ -92,17 +79,15 @@ impl Content {
 /// Appends `element` under `name`, with its children in the order of their names, and with one
 /// form for each amount and BIC. Each text has a terminator, which XML text cannot contain.
 fn encode_element(name: &str, element: &Element, spelling: Spelling, output: &mut String) {
-    let text = element.get_text();
+    let (value, mut children) = spelling.convert_content((name, element));
+    let (text, currency) = value.map_or(("", ""), |it| (it.get_text(), &it.currency));
     let normalized = match name {
         "BICFI" | "BIC" => text.parse::<BankIdentifier>().ok().map(String::from),
-        _ if element.currency.is_empty() => None,
+        _ if currency.is_empty() => None,
         _ => Decimal::parse(text).map(|decimal| decimal.to_string()),
     };
     let text = normalized.as_deref().unwrap_or(text);
-    output.extend([name, "\0", &element.currency, "\0", text, "\0"]);
-    let children = element.children.iter();
-    let mut children: Vec<_> =
-        children.map(|child| (spelling.convert_name(name, &child.name), child)).collect();
+    output.extend([name, "\0", currency, "\0", text, "\0"]);
     children.sort_by_key(|&(name, _)| name);
     children.into_iter().for_each(|(name, child)| encode_element(name, child, spelling, output));
     output.push('\0');
@@ -118,10 +103,11 @@ pub(crate) fn extend_digest<'a>(digest: [u8; 8], values: impl Iterator<Item = &'
     })
 }
 
-/// Returns what a summary keeps of `id`.
-pub(crate) fn compute_id_digest(id: &str) -> [u8; 4] {
+/// Returns [`PaymentOrigin::message_digest`](zledger_types::PaymentOrigin::message_digest).
+pub(crate) fn compute_message_digest(payment_type: PaymentType, message_id: &str) -> [u8; 8] {
     let mut digester = Digester::default();
-    digester.add_text(id);
+    digester.add_text(payment_type.as_str());
+    digester.add_text(message_id);
     digester.finish()
 }
 

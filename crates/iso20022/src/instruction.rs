@@ -7,9 +7,12 @@ use zledger_types::{
     Status, Transfer, TransferId, TransferRecord, is_placeholder,
 };
 
-use crate::digest::{Content, Spelling, compute_id_digest, extend_digest};
+use crate::digest::{Content, extend_digest};
+use crate::identification::hash_ids;
 use crate::party::Party;
-use crate::resend::Resolution;
+use crate::resemblance::are_different;
+use crate::resend::{Resolution, describe_ambiguity, describe_conflict};
+use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
 
@@ -35,6 +38,7 @@ pub struct Instruction {
     /// The type and the ids. [`Self::create_reference`] sets the other fields.
     pub(crate) details: PaymentDetails,
     pub(crate) origin: PaymentOrigin,
+    pub(crate) fingerprint: [u8; 8],
     pub(crate) content: Content,
     pub(crate) settlement_date: Option<String>,
     pub(crate) message: Arc<MessageDetails>,
@@ -72,6 +76,12 @@ impl Payment {
             Ok(Instruction { resolution: Resolution::Unrecorded(status), .. }) => {
                 (status, None, None)
             }
+            // A concurrent message has taken the id, and may have this payment at another index.
+            Ok(it @ Instruction { resolution: Resolution::New(id), sibling_ids: Some(_), .. })
+                if record.as_ref().is_some_and(|record| !it.is_recorded_as(&record.transfer)) =>
+            {
+                (describe_ambiguity(id), None, None)
+            }
             Ok(instruction) => {
                 let record = record.filter(|it| instruction.is_recorded_as(&it.transfer));
                 let status = match &record {
@@ -107,6 +117,11 @@ impl Instruction {
         !matches!(self.resolution, Resolution::Conflict | Resolution::Unrecorded(_))
     }
 
+    /// Returns whether the payment gets a record that it does not have yet.
+    pub fn needs_new_record(&self) -> bool {
+        matches!(self.resolution, Resolution::New(_) | Resolution::Rejected(..))
+    }
+
     /// Returns whether the payment's outcome depends on the time.
     pub fn has_schedule(&self) -> bool {
         matches!(self.resolution, Resolution::New(_))
@@ -124,28 +139,39 @@ impl Instruction {
     pub fn get_status(&self, recorded: Option<(&Transfer, Status)>) -> PaymentStatus {
         match recorded.filter(|(transfer, _)| self.is_recorded_as(transfer)) {
             Some((transfer, status)) => PaymentStatus::from_ledger(transfer, status),
-            None => PaymentStatus::Rejected(ReasonCode::Duplication.with_detail(
-                "the id was already used with other content; that payment's status is unchanged",
-            )),
+            None => PaymentStatus::Rejected(describe_conflict()),
         }
     }
 
     /// Returns whether `transfer` is the record of this payment, in the form of any version.
     pub fn is_recorded_as(&self, transfer: &Transfer) -> bool {
         let Some(recorded) = transfer.get_payment() else { return false };
-        let fingerprint = recorded.origin.map(|origin| origin.fingerprint);
+        let has_fingerprint = |origin| recorded.compute_fingerprint(origin) == self.fingerprint;
         let has_id = transfer.id == self.id
             || Some(transfer.id) == self.placeholder_id
             || self.sibling_ids.as_ref().is_some_and(|ids| {
-                (fingerprint == Some(self.origin.fingerprint) && !recorded.has_own_id())
+                (recorded.origin.is_some_and(has_fingerprint) && !recorded.has_own_id())
                     || ids.contains(&transfer.id)
-            });
-        let has_other_id =
-            self.find_second_id(&self.details).is_some_and(|id| match &recorded.summary {
-                Some(summary) => summary.id_digest.is_some_and(|it| it != compute_id_digest(id)),
-                None => self.find_second_id(&recorded).is_some_and(|it| it != id),
-            });
+            })
+            || Some(transfer.id) == self.derive_rejection_id();
+        let has_other_id = recorded.summary.is_none()
+            && are_different(
+                self.find_second_id(&self.details).zip(self.find_second_id(&recorded)),
+            );
         has_id && !has_other_id && self.has_content_of(transfer)
+    }
+
+    /// Without UETR and `TxId`: returns the transfer id, independent of the payment's index, under
+    /// which it is rejected if another payment has [`Self::id`].
+    pub(crate) fn derive_rejection_id(&self) -> Option<TransferId> {
+        self.sibling_ids.as_ref()?;
+        let fingerprint = u64::from_be_bytes(self.fingerprint).to_string();
+        let mut parts = vec!["rejection", &fingerprint];
+        let texts = [&self.details.instruction_id, &self.settlement_date];
+        parts.extend(texts.map(|text| text.as_deref().unwrap_or_default()));
+        let accounts = self.message.settlement_accounts.iter().map(String::as_str);
+        parts.extend(accounts);
+        Some(hash_ids(&parts))
     }
 
     /// Returns whether `transfer` has the `EndToEndId` and the content of this payment, in any
@@ -154,7 +180,7 @@ impl Instruction {
         (transfer.amount, transfer.currency) == (self.amount, self.currency)
             && transfer.get_payment().is_some_and(|recorded| {
                 let compute_digest = |it| self.compute_digest(transfer.id, &recorded, it);
-                Spelling::ALL.into_iter().any(|it| compute_digest(it) == recorded.digest)
+                self.content.list_spellings().any(|it| compute_digest(it) == recorded.digest)
             })
     }
 
@@ -179,7 +205,7 @@ impl Instruction {
     }
 
     /// Without any other id, `InstrId` is all that tells two equal payments apart.
-    fn has_only_instruction_id(&self, payment: &PaymentDetails) -> bool {
+    pub(crate) fn has_only_instruction_id(&self, payment: &PaymentDetails) -> bool {
         !payment.has_own_id() && is_placeholder(self.end_to_end_id())
     }
 
@@ -215,9 +241,7 @@ impl Instruction {
     ) -> Reference {
         let mut payment = self.details.clone();
         payment.rejection_code = rejection.map(|code| code.as_str().to_owned());
-        let id_digest = self.find_second_id(&payment).map(compute_id_digest);
-        payment.summary = (version < ProtocolVersion::V2)
-            .then(|| PaymentSummary { id_digest, ..PaymentSummary::default() });
+        payment.summary = (version < ProtocolVersion::V2).then(PaymentSummary::default);
         payment.digest = self.compute_digest(id, &payment, Spelling::Unchanged);
         if payment.summary.is_some() {
             return Reference::Text(format_summary(payment).into());
@@ -233,8 +257,6 @@ impl Instruction {
 /// Omits what does not fit. Only a rejected payment can lack `EndToEndId`.
 fn format_summary(mut payment: PaymentDetails) -> String {
     let summary = payment.to_summary();
-    payment.summary = None;
-    let summary = summary.or_else(|| payment.to_summary());
     payment.end_to_end_id.clear();
     summary.or_else(|| payment.to_summary()).expect("the fields alone fit")
 }

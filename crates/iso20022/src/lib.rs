@@ -22,6 +22,8 @@ mod resend;
 mod routing;
 mod saved_report;
 mod schedule;
+mod siblings;
+mod spelling;
 mod statement;
 mod status;
 mod status_query;

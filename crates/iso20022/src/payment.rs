@@ -7,18 +7,17 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use uuid::Uuid;
-use zledger_types::{
-    MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId, is_placeholder,
-};
+use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId};
 
 use crate::amount::{Decimal, read_amount};
-use crate::digest::{Content, EncodedElement, Spelling};
+use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
 use crate::identification::{derive_fallback_id, read_id};
 use crate::instruction::MessageDetails;
 use crate::party::Party;
 use crate::resend::Resolution;
 use crate::schedule::{parse_day, parse_earliest_time_ms};
+use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
@@ -229,10 +228,16 @@ impl PaymentReader<'_> {
                     summary: None,
                 },
                 origin: PaymentOrigin {
-                    fingerprint: self.compute_fingerprint(&ids, &content),
+                    message_digest: compute_message_digest(payment_type, self.message_id),
+                    content_digest: content.compute_digest(
+                        TransferId([0; 16]),
+                        [payment_type.as_str()],
+                        Spelling::New,
+                    ),
                     settlement_day: date.and_then(parse_day),
                     is_flagged: self.message.duplicate_flag.is_some(),
                 },
+                fingerprint: Default::default(),
                 content,
                 settlement_date: date.map(str::to_owned),
                 message: self.message.clone(),
@@ -241,18 +246,10 @@ impl PaymentReader<'_> {
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 resolution: Resolution::New(id),
             };
-            instruction.resolution = instruction.check_message().unwrap_or(Resolution::New(id));
+            instruction.fingerprint = instruction.details.compute_fingerprint(instruction.origin);
+            instruction.resolution = instruction.check_message(id).unwrap_or(Resolution::New(id));
             instruction
         });
         Ok(Payment { ids, instruction })
-    }
-
-    fn compute_fingerprint(&self, ids: &PaymentIds, content: &Content) -> [u8; 8] {
-        let end_to_end_id = ids.end_to_end_id.as_deref().unwrap_or_default();
-        let instruction_id =
-            ids.instruction_id.as_deref().filter(|_| is_placeholder(end_to_end_id));
-        let type_name = self.payment_type.as_str();
-        let texts = [type_name, self.message_id, end_to_end_id, instruction_id.unwrap_or_default()];
-        content.compute_digest(TransferId([0; 16]), texts, Spelling::New)
     }
 }

@@ -6,7 +6,6 @@ use zledger_types::{
 };
 
 use crate::amount::read_amount;
-use crate::digest::compute_id_digest;
 use crate::party::{NamedAccount, Party};
 use crate::resemblance::are_different;
 use crate::schedule::parse_day;
@@ -114,6 +113,15 @@ impl Quotation {
             && transfer.get_payment().is_some_and(|payment| payment.rejection_code.is_some())
     }
 
+    /// Returns whether `InstrId` is the only quoted id, and `transfer` has no record of it.
+    pub fn has_unverified_id(&self, transfer: &Transfer) -> bool {
+        let PaymentIds { instruction_id, end_to_end_id, transaction_id, uetr } = &self.ids;
+        let is_real = |id: &Option<String>| id.as_deref().is_some_and(|id| !is_placeholder(id));
+        [instruction_id, end_to_end_id, transaction_id].map(is_real) == [true, false, false]
+            && (uetr.is_none() && self.transfer_id.is_none())
+            && transfer.get_payment().is_some_and(|payment| payment.summary.is_some())
+    }
+
     fn find_payment_mismatch(
         &self,
         transfer: &Transfer,
@@ -130,21 +138,9 @@ impl Quotation {
                 is_other_id(transaction_id, payment.get_transaction_id()),
                 is_other_id(instruction_id, payment.get_instruction_id()),
             ),
-            Some(summary) => {
-                let has_other_digest = |id: Option<&str>| {
-                    are_different(id.map(compute_id_digest).zip(summary.id_digest))
-                };
+            Some(_) => {
                 let derived_id = self.ids.derive_transfer_id(payment.payment_type);
-                match payment.uetr {
-                    Some(_) => {
-                        let id = transaction_id.as_deref().filter(|id| !is_placeholder(id));
-                        (has_other_digest(id), false)
-                    }
-                    None => (
-                        derived_id.is_some_and(|id| id != transfer.id),
-                        has_other_digest(instruction_id.as_deref()),
-                    ),
-                }
+                (payment.uetr.is_none() && derived_id.is_some_and(|id| id != transfer.id), false)
             }
         };
         let has_other_end_to_end_id = match &payment.summary {

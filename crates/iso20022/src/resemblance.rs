@@ -6,42 +6,65 @@ use zledger_types::{PaymentAttribute, PaymentKey, SharedId, Status, TransferReco
 
 use crate::Instruction;
 
+/// The largest number of records of one key with which a payment is compared. If there are more,
+/// the payment is not known to be new.
+pub(crate) const MAX_CANDIDATE_COUNT: usize = 8;
+
 /// A key that the original or a resend of a payment can have.
 pub(crate) struct CandidateKey {
     pub key: PaymentKey,
-    /// Whether every record with the key matters. An overtaking resend is among the newest.
+    /// False if banks reuse the key's id, and a key with `EndToEndId` finds the same payments.
     pub needs_all_records: bool,
 }
 
+/// How a payment is related to a record with another transfer id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Resemblance {
+    Distinct,
+    /// It is the record's original, or the next of a series of equal payments.
+    Ambiguous,
+    Duplicate,
+}
+
 impl Instruction {
-    /// Returns the keys of the records to compare with [`Self::may_duplicate`].
+    /// Returns the keys of the records to pass to [`Self::compare_record`].
     pub(crate) fn list_candidate_keys(&self) -> Vec<CandidateKey> {
         let Self { ref details, amount, currency, origin, .. } = *self;
-        let (payment_type, has_uetr) = (details.payment_type, details.uetr.is_some());
+        let (payment_type, [has_uetr, has_transaction_id]) =
+            (details.payment_type, details.get_own_ids());
+        let has_end_to_end_id = details.get_end_to_end_id().is_some();
         let mut ids: Vec<_> = details.list_shared_ids().collect();
         ids.retain(|id| !matches!(id, SharedId::Absent { .. }));
-        if details.get_end_to_end_id().is_none() {
+        let mut attributes = vec![(PaymentAttribute::FlaggedFingerprint(self.fingerprint), true)];
+        attributes.extend(self.id_without_uetr.map(|id| (PaymentAttribute::TransferId(id), true)));
+        if !origin.is_flagged {
+            // These keys omit the flagged payments whose ids or content tell them from this one, so
+            // that any number of those leaves the search complete.
+            let create_attribute =
+                |&id| PaymentAttribute::FlaggedIdWithContent(id, origin.content_digest);
+            attributes.extend(ids.iter().map(|id| (create_attribute(id), true)));
+            for own_ids in [[true, false], [false, true], [true, true]] {
+                if !(own_ids[0] && has_uetr || own_ids[1] && has_transaction_id) {
+                    attributes.push((
+                        details.get_flagged_attribute(origin, own_ids, (amount, currency)),
+                        true,
+                    ));
+                }
+            }
+            ids.retain(|id| matches!(id, SharedId::Transaction(_)));
+        } else if !has_end_to_end_id {
             ids.push(SharedId::Absent { has_uetr: false });
             ids.extend((!has_uetr).then_some(SharedId::Absent { has_uetr: true }));
         }
-        let mut attributes =
-            vec![(PaymentAttribute::FlaggedFingerprint(origin.fingerprint), false)];
-        attributes.extend(self.id_without_uetr.map(|id| (PaymentAttribute::TransferId(id), true)));
         for id in ids {
-            let finds_original =
-                origin.is_flagged || (!has_uetr && matches!(id, SharedId::Transaction(_)));
-            let create_attribute = match finds_original {
+            let create_attribute = match origin.is_flagged || !has_uetr {
                 true => PaymentAttribute::IdWithAmount,
                 false => PaymentAttribute::FlaggedIdWithAmount,
             };
-            // Banks reuse these ids, and `EndToEndId` finds the same originals.
-            let is_redundant = details.get_end_to_end_id().is_some()
+            let is_redundant = has_end_to_end_id
                 && (matches!(id, SharedId::Instruction(_))
                     || (has_uetr && matches!(id, SharedId::Transaction(_))));
-            attributes.push((
-                create_attribute(id, payment_type, amount, currency),
-                finds_original && !is_redundant,
-            ));
+            attributes.push((create_attribute(id, payment_type, amount, currency), !is_redundant));
         }
         let create_key = |(attribute, needs_all_records): (PaymentAttribute<'_>, _)| CandidateKey {
             key: attribute.compute_key(),
@@ -50,12 +73,14 @@ impl Instruction {
         attributes.into_iter().map(create_key).collect()
     }
 
-    /// Returns whether `record`, which has one of the candidate keys, can be this payment.
-    pub(crate) fn may_duplicate(&self, record: &TransferRecord) -> bool {
+    /// Compares this payment with `record`, which has one of the candidate keys.
+    pub(crate) fn compare_record(&self, record: &TransferRecord) -> Resemblance {
         let (own, transfer) = (&self.details, &record.transfer);
-        let Some(other) = transfer.get_payment() else { return false };
+        let Some(other) = transfer.get_payment().filter(|it| !it.is_duplicate()) else {
+            return Resemblance::Distinct;
+        };
         if (transfer.amount, transfer.currency) != (self.amount, self.currency) {
-            return false;
+            return Resemblance::Distinct;
         }
         let transaction_ids = own.get_transaction_id().zip(other.get_transaction_id());
         let has_same_transaction_id = Some(transfer.id) == self.id_without_uetr
@@ -64,31 +89,45 @@ impl Instruction {
             are_different(own.get_end_to_end_id().zip(other.get_end_to_end_id()));
         let has_other_uetr = are_different(own.uetr.zip(other.uetr));
         if has_other_uetr && has_other_end_to_end_id {
-            return false;
+            return Resemblance::Distinct;
         }
         let has_replaced_id =
             has_other_uetr || has_other_end_to_end_id || are_different(transaction_ids);
         let has_shared_id = own.list_shared_ids().any(|id| {
             !matches!(id, SharedId::Absent { .. }) && other.list_shared_ids().any(|it| it == id)
         });
-        let has_matching_ids = has_same_transaction_id || (has_shared_id && !has_replaced_id);
         if self.origin.is_flagged {
             // A rejection is final, so the status of the original does not matter.
-            return has_matching_ids || self.has_content_of(transfer);
+            let has_matching_ids = has_same_transaction_id || (has_shared_id && !has_replaced_id);
+            let is_duplicate = has_matching_ids || self.has_content_of(transfer);
+            return if is_duplicate { Resemblance::Duplicate } else { Resemblance::Distinct };
         }
         // After a rejection, an unflagged payment with a new transfer id is the correction.
         if !is_paid(record) {
-            return false;
+            return Resemblance::Distinct;
         }
-        let is_overtaken = other.origin.is_some_and(|origin| {
+        if has_same_transaction_id && !has_replaced_id {
+            return Resemblance::Duplicate;
+        }
+        let resend_origin = other.origin.filter(|origin| {
             let days = self.origin.settlement_day.zip(origin.settlement_day);
             origin.is_flagged
                 && days.is_none_or(|(original_day, resend_day)| original_day <= resend_day)
-                && (has_matching_ids
-                    || origin.fingerprint == self.origin.fingerprint
-                    || (!has_replaced_id && self.has_content_of(transfer)))
         });
-        is_overtaken || (has_same_transaction_id && !has_replaced_id)
+        let Some(origin) = resend_origin else { return Resemblance::Distinct };
+        let has_same_content = origin.content_digest == self.origin.content_digest;
+        let has_same_reference = own.get_end_to_end_id() == other.get_end_to_end_id()
+            && (own.get_end_to_end_id().is_some() || has_same_content);
+        if has_same_transaction_id
+            || (has_same_reference && !has_replaced_id)
+            || other.compute_fingerprint(origin) == self.fingerprint
+        {
+            Resemblance::Duplicate
+        } else if has_same_content && has_shared_id && !has_other_end_to_end_id {
+            Resemblance::Ambiguous
+        } else {
+            Resemblance::Distinct
+        }
     }
 }
 

@@ -3,29 +3,29 @@
 //! Each payment first claims the record that it provably is. A payment without one is new only if
 //! no unclaimed record can be the same payment. The caller submits the message on the condition
 //! that the keys of the lookup have no newer record, so that concurrent messages see each other.
+//!
+//! Wherever a search is incomplete, ambiguous or unordered, nothing is paid or recorded, and the
+//! status says so.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use uuid::Uuid;
 use zledger_types::{
-    Amount, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, PaymentType,
+    Amount, Currency, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, PaymentType,
     ProtocolVersion, RegionId, Transfer, TransferId, TransferRecord,
 };
 
-use crate::resemblance::is_paid;
+use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
+use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
-
-/// The largest number of records of one key with which a payment is compared. If there are more,
-/// the payment is not known to be new.
-const MAX_CANDIDATE_COUNT: usize = 8;
 
 /// What becomes of a payment.
 #[derive(Debug)]
 pub(crate) enum Resolution {
     /// It is routed, and recorded under the transfer id.
     New(TransferId),
-    /// It is recorded as rejected, whatever its route is.
-    Rejected(StatusReason),
+    /// It is recorded as rejected under the transfer id, whatever its route is.
+    Rejected(TransferId, StatusReason),
     /// It is recorded as the transfer.
     Resend(Box<Transfer>),
     /// Its transfer id is that of other content.
@@ -36,29 +36,44 @@ pub(crate) enum Resolution {
 
 /// Returns the lookup whose result [`resolve_payments`] needs.
 pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
-    let (mut lookup, mut ids) = (PaymentLookup::default(), BTreeSet::new());
+    let mut lookup =
+        PaymentLookup { keys: compute_key_limits(payments), ..PaymentLookup::default() };
+    let (mut ids, mut guarded_ids) = (BTreeSet::new(), BTreeSet::new());
     for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
         if let Some(sibling_ids) = &instruction.sibling_ids
-            && !ids.contains(&instruction.id)
+            && !guarded_ids.contains(&instruction.id)
         {
-            ids.extend(sibling_ids.iter());
+            guarded_ids.extend(sibling_ids.iter());
         }
+        guarded_ids.extend(instruction.derive_rejection_id());
         ids.extend([instruction.id].into_iter().chain(instruction.placeholder_id));
         lookup.needs_activation_time |= instruction.placeholder_id.is_some();
+    }
+    // A concurrent message can record a payment under any of these ids.
+    let keys = guarded_ids.iter().map(|&id| PaymentAttribute::TransferId(id).compute_key());
+    lookup.keys.extend(keys.map(|key| (key, 0)));
+    PaymentLookup { ids: ids.union(&guarded_ids).copied().collect(), ..lookup }
+}
+
+/// Returns the number of records to read for each key.
+fn compute_key_limits(payments: &[Payment]) -> BTreeMap<PaymentKey, usize> {
+    let mut limits = BTreeMap::new();
+    for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
         let keys = instruction.list_candidate_keys().into_iter().map(|it| it.key);
         for key in keys.chain(instruction.get_fingerprint_key()) {
             // Each payment with the key can claim one of its records.
-            *lookup.keys.entry(key).or_insert(MAX_CANDIDATE_COUNT) += 1;
+            *limits.entry(key).or_insert(MAX_CANDIDATE_COUNT) += 1;
         }
     }
-    PaymentLookup { ids: Vec::from_iter(ids), ..lookup }
+    limits
 }
 
 /// Returns the transfer ids under which another region may have the original of a flagged payment
 /// that `records` lack.
 pub fn list_unknown_flagged_ids(payments: &[Payment], records: &PaymentRecords) -> Vec<TransferId> {
     let instructions = payments.iter().flat_map(|payment| &payment.instruction);
-    let flagged = instructions.filter(|it| it.origin.is_flagged && it.check_message().is_none());
+    let flagged =
+        instructions.filter(|it| it.origin.is_flagged && it.check_message(it.id).is_none());
     let unknown = flagged.filter(|instruction| records.get_by_id(instruction.id).is_empty());
     unknown.flat_map(Instruction::list_original_ids).collect()
 }
@@ -71,55 +86,63 @@ pub fn resolve_payments(
     region: RegionId,
     version: ProtocolVersion,
 ) {
-    let mut pending: Vec<_> = payments.iter_mut().flat_map(|it| &mut it.instruction).collect();
     let mut resolver = Resolver {
         records,
         region,
         version,
+        key_limits: compute_key_limits(payments),
         claimed_ids: HashSet::new(),
-        siblings: HashMap::new(),
+        siblings: Siblings::default(),
         vacated_ids: HashMap::new(),
         candidates: HashMap::new(),
+        transactions: HashMap::new(),
         resent_placeholder_ids: HashSet::new(),
     };
+    let mut pending: Vec<_> = payments.iter_mut().flat_map(|it| &mut it.instruction).collect();
     resolver.run_pass(&mut pending, Resolver::find_paid_placeholder_record);
-    resolver.run_pass(&mut pending, |resolver, it| resolver.claim_own_record(it, true));
+    let mut resends = resolver.run_pass(&mut pending, Resolver::claim_own_record);
     resolver.collect_siblings(&pending);
-    resolver.run_pass(&mut pending, Resolver::claim_sibling_record);
-    resolver.run_pass(&mut pending, |resolver, it| resolver.claim_own_record(it, false));
+    resends.extend(resolver.run_pass(&mut pending, Resolver::claim_sibling_record));
+    resolver.collect_siblings(&pending);
+    resends.extend(resolver.run_pass(&mut pending, Resolver::claim_record_by_index));
+    resolver.collect_siblings(&resends);
+    resolver.run_pass(&mut resends, Resolver::check_resend);
     resolver.collect_siblings(&pending);
     resolver.run_pass(&mut pending, |resolver, it| Some(resolver.resolve_unrecorded(it)));
 }
 
-/// The first of [`Instruction::sibling_ids`], an amount, and the fingerprint if one is recorded.
-type SiblingKey = (TransferId, Amount, Option<[u8; 8]>);
+/// A `TxId`, an amount, and whether the payment has a UETR.
+type TransactionKey = (String, Amount, Currency, bool);
 
 struct Resolver<'a> {
     records: &'a PaymentRecords,
     region: RegionId,
     version: ProtocolVersion,
+    key_limits: BTreeMap<PaymentKey, usize>,
     /// The transfer ids that belong to a payment of the message.
     claimed_ids: HashSet<TransferId>,
-    /// The unclaimed records that have the `MsgId` and `EndToEndId` of a payment without own ids.
-    siblings: HashMap<SiblingKey, VecDeque<&'a TransferRecord>>,
+    siblings: Siblings<'a>,
     /// By the first sibling id: the unused ids of payments that have claimed a sibling's id.
     vacated_ids: HashMap<TransferId, VecDeque<TransferId>>,
     /// The unclaimed records of each candidate key, of which at most one exceeds the limit.
     candidates: HashMap<PaymentKey, Vec<&'a TransferRecord>>,
+    /// The transfer id and `EndToEndId` of the message's payments that are or may be paid.
+    transactions: HashMap<TransactionKey, Vec<(TransferId, Option<String>)>>,
     /// The placeholders' ids whose paid records equal a payment of the message.
     resent_placeholder_ids: HashSet<TransferId>,
 }
 
 impl<'a> Resolver<'a> {
-    /// Removes the instructions from `pending` for which `resolve` has a result.
-    fn run_pass(
+    /// Removes and returns the instructions of `pending` for which `resolve` has a result.
+    fn run_pass<'i>(
         &mut self,
-        pending: &mut Vec<&mut Instruction>,
+        pending: &mut Vec<&'i mut Instruction>,
         resolve: impl Fn(&mut Self, &Instruction) -> Option<Resolution>,
-    ) {
-        pending.retain_mut(|instruction| {
-            resolve(self, instruction).map(|it| instruction.resolution = it).is_none()
+    ) -> Vec<&'i mut Instruction> {
+        let resolved = pending.extract_if(.., |instruction| {
+            resolve(self, instruction).map(|it| instruction.resolution = it).is_some()
         });
+        resolved.collect()
     }
 
     fn get_sent_record(&self, id: TransferId) -> Option<&'a TransferRecord> {
@@ -150,86 +173,119 @@ impl<'a> Resolver<'a> {
         Some(report_ambiguity(id))
     }
 
-    /// With `needs_instruction_id`, a sibling whose `InstrId` is the record's has precedence.
-    fn claim_own_record(
-        &mut self,
-        instruction: &Instruction,
-        needs_instruction_id: bool,
-    ) -> Option<Resolution> {
+    /// Leaves a record with another `InstrId` to a sibling that may have that one.
+    fn claim_own_record(&mut self, instruction: &Instruction) -> Option<Resolution> {
         let record = self.get_sent_record(instruction.id)?;
-        let is_deferred = needs_instruction_id
-            && instruction.sibling_ids.is_some()
-            && !instruction.has_instruction_id_of(record);
+        let is_deferred =
+            instruction.sibling_ids.is_some() && !instruction.has_instruction_id_of(record);
         let is_own = !is_deferred && instruction.is_recorded_as(&record.transfer);
         is_own.then(|| self.claim_record(record))?
     }
 
-    fn collect_siblings(&mut self, pending: &[&mut Instruction]) {
-        let (mut first_ids, mut keys) = (HashSet::new(), HashSet::new());
-        let mut visited_ids = self.claimed_ids.clone();
-        self.siblings.clear();
-        for instruction in pending {
-            let Some(ids) = &instruction.sibling_ids else { continue };
-            let mut records = Vec::new();
-            if first_ids.insert(ids[0]) {
-                records.extend(ids.iter().filter_map(|&id| self.get_sent_record(id)));
-            }
-            if let Some(key) = instruction.get_fingerprint_key().filter(|&key| keys.insert(key)) {
-                records.extend(self.records.get_by_key(key).iter().filter(|it| self.is_sent(it)));
-            }
-            for record in records.into_iter().filter(|it| visited_ids.insert(it.transfer.id)) {
-                let origin = record.transfer.get_payment().and_then(|payment| payment.origin);
-                let key = (ids[0], record.transfer.amount, origin.map(|it| it.fingerprint));
-                self.siblings.entry(key).or_default().push_back(record);
-            }
-        }
+    fn collect_siblings(&mut self, instructions: &[&mut Instruction]) {
+        let instructions = instructions.iter().map(|it| &**it);
+        self.siblings =
+            Siblings::collect(instructions, self.records, self.region, &self.claimed_ids);
     }
 
     /// Finds a payment whose transfer id has changed, because its message was edited.
     fn claim_sibling_record(&mut self, instruction: &Instruction) -> Option<Resolution> {
-        let keys = instruction.list_sibling_keys()?;
-        let record = keys.into_iter().find_map(|key| {
-            let records = self.siblings.get_mut(&key)?;
-            let index = records.iter().take(MAX_CANDIDATE_COUNT).position(|record| {
-                instruction.has_instruction_id_of(record)
-                    && instruction.is_recorded_as(&record.transfer)
-            })?;
-            records.remove(index)
-        })?;
+        let first_id = instruction.sibling_ids.as_ref()?[0];
+        let record = self.siblings.take_identical(instruction, self.region)?;
         if self.records.get_by_id(instruction.id).is_empty() {
-            self.vacated_ids.entry(keys[0].0).or_default().push_back(instruction.id);
+            self.vacated_ids.entry(first_id).or_default().push_back(instruction.id);
         }
         self.claim_record(record)
     }
 
+    /// Claims a record whose `InstrId` the resend has renewed, or that has none as a summary.
+    fn claim_record_by_index(&mut self, instruction: &Instruction) -> Option<Resolution> {
+        let record = self.get_sent_record(instruction.id);
+        let record = record.filter(|it| instruction.is_recorded_as(&it.transfer))?;
+        let resolution = self.claim_record(record)?;
+        let is_unverified = instruction.has_only_instruction_id(&instruction.details)
+            && instruction.details.get_instruction_id().is_some();
+        let ambiguous_id = (is_unverified.then_some(record.transfer.id))
+            .or_else(|| self.siblings.find_alternative(instruction, record));
+        Some(ambiguous_id.map_or(resolution, report_ambiguity))
+    }
+
+    /// Withdraws the status of a resend that can also be an omitted payment with another outcome.
+    fn check_resend(&mut self, instruction: &Instruction) -> Option<Resolution> {
+        let Resolution::Resend(transfer) = &instruction.resolution else { return None };
+        let (record, recorded) = (self.get_sent_record(transfer.id)?, transfer.get_payment()?);
+        if is_paid(record) || instruction.origin.is_flagged {
+            let id = recorded.get_transaction_id().or(instruction.details.get_transaction_id());
+            self.add_transaction(instruction, id, transfer.id);
+        }
+        self.siblings.find_alternative(instruction, record).map(report_ambiguity)
+    }
+
+    fn add_transaction(
+        &mut self,
+        instruction: &Instruction,
+        transaction_id: Option<&str>,
+        id: TransferId,
+    ) {
+        let (Instruction { details, amount, currency, .. }, Some(text)) =
+            (instruction, transaction_id)
+        else {
+            return;
+        };
+        let key = (text.to_owned(), *amount, *currency, details.uetr.is_some());
+        let end_to_end_id = details.get_end_to_end_id().map(str::to_owned);
+        self.transactions.entry(key).or_default().push((id, end_to_end_id));
+    }
+
+    /// Returns a payment of the message whose ids are those of `instruction` with or without a UETR.
+    fn find_copy_in_message(&self, instruction: &Instruction) -> Option<TransferId> {
+        let Instruction { details, amount, currency, .. } = instruction;
+        let key =
+            (details.get_transaction_id()?.to_owned(), *amount, *currency, details.uetr.is_none());
+        let (mut copies, own_id) =
+            (self.transactions.get(&key)?.iter(), details.get_end_to_end_id());
+        copies.find(|(_, other_id)| !are_different(own_id.zip(other_id.as_deref()))).map(|it| it.0)
+    }
+
     fn resolve_unrecorded(&mut self, instruction: &Instruction) -> Resolution {
-        if let Some(id) = self.find_similar_sibling(instruction) {
+        let rejection_id = instruction.derive_rejection_id();
+        if let Some(record) = rejection_id.and_then(|id| self.get_sent_record(id)) {
+            return self.claim_record(record).unwrap_or(Resolution::Conflict);
+        }
+        if let Some(id) = self.siblings.find_similar(instruction) {
             return report_ambiguity(id);
         }
-        let Some(id) = self.find_unused_id(instruction) else { return Resolution::Conflict };
-        let resolution = instruction.check_message().or_else(|| {
-            self.check_placeholder(instruction).or_else(|| self.check_candidates(instruction))
-        });
+        let Some(id) = self.find_unused_id(instruction) else {
+            // At another index the payment would be paid, unless this rejection has a record.
+            let is_recorded = |&id: &TransferId| {
+                !matches!(instruction.check_message(id), Some(Resolution::Unrecorded(_)))
+                    && self.claimed_ids.insert(id)
+            };
+            let reject = |id| Resolution::Rejected(id, describe_conflict());
+            return rejection_id.filter(is_recorded).map_or(Resolution::Conflict, reject);
+        };
+        let resolution = (instruction.check_message(id))
+            .or_else(|| self.check_placeholder(instruction, id))
+            .or_else(|| self.check_candidates(instruction, id));
         match resolution {
             // A replica of release 0.1 would pay the same message unless its id is used.
             Some(Resolution::Unrecorded(PaymentStatus::Rejected(reason)))
                 if self.version < ProtocolVersion::V2 =>
             {
-                Resolution::Rejected(reason)
+                Resolution::Rejected(id, reason)
             }
-            resolution => resolution.unwrap_or(Resolution::New(id)),
+            Some(resolution) => resolution,
+            None if instruction.origin.is_flagged && self.records.has_earlier_leader => {
+                Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
+                    "nothing was paid now, because the region's leader runs an earlier release, which \
+                     could also pay a concurrent original; resend the message after the upgrade",
+                )))
+            }
+            None => {
+                self.add_transaction(instruction, instruction.details.get_transaction_id(), id);
+                Resolution::New(id)
+            }
         }
-    }
-
-    /// Returns a sibling's record that may be `instruction` with another `InstrId` or content.
-    fn find_similar_sibling(&self, instruction: &Instruction) -> Option<TransferId> {
-        let keys = instruction.list_sibling_keys()?;
-        keys.iter().filter_map(|key| self.siblings.get(key)).find_map(|records| {
-            let mut others = records.iter().filter(|it| it.transfer.id != instruction.id);
-            let mut compared = others.by_ref().take(MAX_CANDIDATE_COUNT);
-            let similar = compared.find(|record| instruction.has_content_of(&record.transfer));
-            similar.or_else(|| others.next()).map(|record| record.transfer.id)
-        })
     }
 
     /// A record from another region uses up its id too.
@@ -244,7 +300,11 @@ impl<'a> Resolver<'a> {
 
     /// Release 0.1 records the first payment with a placeholder in `TxId`, and rejects all later
     /// ones without a record. Both releases must give a message the same outcome.
-    fn check_placeholder(&mut self, instruction: &Instruction) -> Option<Resolution> {
+    fn check_placeholder(
+        &mut self,
+        instruction: &Instruction,
+        unused_id: TransferId,
+    ) -> Option<Resolution> {
         let (id, is_version_1) = (instruction.placeholder_id?, self.version < ProtocolVersion::V2);
         let Some(record) = self.get_sent_record(id) else {
             return (is_version_1 && self.claimed_ids.insert(id)).then_some(Resolution::New(id));
@@ -260,7 +320,7 @@ impl<'a> Resolver<'a> {
         let is_own = instruction.is_recorded_as(&record.transfer);
         is_own.then(|| self.claim_record(record)).flatten().or_else(|| {
             (!is_version_1).then(|| {
-                Resolution::Rejected(ReasonCode::Duplication.with_detail(
+                Resolution::Rejected(unused_id, ReasonCode::Duplication.with_detail(
                     "TxId is a placeholder, and CreDtTm may precede the end of protocol version 1, \
                      which rejected such a payment; give it a UETR or a TxId",
                 ))
@@ -268,39 +328,68 @@ impl<'a> Resolver<'a> {
         })
     }
 
-    fn check_candidates(&mut self, instruction: &Instruction) -> Option<Resolution> {
-        let mut ids = instruction.list_original_ids();
-        let remote_id = ids.find(|id| self.records.remotely_used_ids.contains(id));
-        let record = instruction.list_candidate_keys().into_iter().find_map(|candidate| {
+    fn check_candidates(
+        &mut self,
+        instruction: &Instruction,
+        unused_id: TransferId,
+    ) -> Option<Resolution> {
+        let reject = |id: TransferId| {
+            Resolution::Rejected(unused_id, ReasonCode::Duplication.with_detail(format!(
+                "this copy is not paid: it may be the payment with ClrSysRef {}, which has other ids \
+                 or is in another region. A distinct payment needs ids that no other has",
+                Uuid::from(id).simple()
+            )))
+        };
+        let mut ambiguous_id = None;
+        for candidate in instruction.list_candidate_keys() {
+            let found = self.records.get_by_key(candidate.key);
             let records = self.candidates.entry(candidate.key).or_insert_with(|| {
-                let records = self.records.get_by_key(candidate.key).iter();
-                let unclaimed = records.filter(|it| !self.claimed_ids.contains(&it.transfer.id));
+                let unclaimed =
+                    found.iter().filter(|it| !self.claimed_ids.contains(&it.transfer.id));
                 unclaimed.take(MAX_CANDIDATE_COUNT + 1).collect()
             });
-            let excess = records.get(MAX_CANDIDATE_COUNT).filter(|_| candidate.needs_all_records);
-            records.iter().find(|record| instruction.may_duplicate(record)).or(excess).copied()
-        });
-        let id = record.map(|record| record.transfer.id).or(remote_id)?;
-        Some(Resolution::Rejected(ReasonCode::Duplication.with_detail(format!(
-            "this copy is not paid: it may be the payment with ClrSysRef {}, which has other ids or \
-             is in another region. A distinct payment needs ids that no other has",
-            Uuid::from(id).simple()
-        ))))
+            for record in records.iter() {
+                match instruction.compare_record(record) {
+                    Resemblance::Duplicate => return Some(reject(record.transfer.id)),
+                    Resemblance::Ambiguous => ambiguous_id = Some(record.transfer.id),
+                    Resemblance::Distinct => {}
+                }
+            }
+            let is_incomplete = records.len() > MAX_CANDIDATE_COUNT
+                || found.len() >= self.key_limits[&candidate.key];
+            if is_incomplete && candidate.needs_all_records {
+                ambiguous_id = ambiguous_id.or(found.last().map(|it| it.transfer.id));
+            }
+        }
+        let mut ids = instruction.list_original_ids();
+        let remote_id = ids.find(|id| self.records.remotely_used_ids.contains(id));
+        let duplicate_id = remote_id.or_else(|| self.find_copy_in_message(instruction));
+        duplicate_id.map(reject).or_else(|| ambiguous_id.map(report_ambiguity))
     }
 }
 
-/// Neither `ACSC` nor `RJCT` is known to be true of a payment that may be the transfer `id`.
 fn report_ambiguity(id: TransferId) -> Resolution {
-    Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(format!(
-        "nothing was paid now, because this may be a resend of the payment with ClrSysRef {}. If \
-         it is a new payment, give it a UETR or a TxId",
+    Resolution::Unrecorded(describe_ambiguity(id))
+}
+
+/// Neither `ACSC` nor `RJCT` is known to be true of a payment that may be the transfer `id`.
+pub(crate) fn describe_ambiguity(id: TransferId) -> PaymentStatus {
+    PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(format!(
+        "nothing was paid now, because this may be a recorded payment, such as the one with ClrSysRef \
+         {}. If it is a new payment, give it a new UETR and a new EndToEndId",
         Uuid::from(id).simple()
-    ))))
+    )))
+}
+
+pub(crate) fn describe_conflict() -> StatusReason {
+    ReasonCode::Duplication.with_detail(
+        "the id was already used with other content; that payment's status is unchanged",
+    )
 }
 
 impl Instruction {
-    /// Returns what the message alone determines for a payment that has no record.
-    pub(crate) fn check_message(&self) -> Option<Resolution> {
+    /// Returns what the message alone determines for a payment whose record would have `id`.
+    pub(crate) fn check_message(&self, id: TransferId) -> Option<Resolution> {
         let reject = |reason| Some(Resolution::Unrecorded(PaymentStatus::Rejected(reason)));
         // Without its own id, a payment's original may be recorded under any other `MsgId`.
         let flag = self.message.duplicate_flag.filter(|_| !self.details.has_own_id());
@@ -324,7 +413,7 @@ impl Instruction {
             {
                 reject(terms.method_rejection.clone()?)
             }
-            _ => duplication.map(Resolution::Rejected),
+            _ => duplication.map(|reason| Resolution::Rejected(id, reason)),
         }
     }
 
@@ -332,21 +421,13 @@ impl Instruction {
         [self.id].into_iter().chain(self.id_without_uetr)
     }
 
-    fn get_fingerprint_key(&self) -> Option<PaymentKey> {
-        let attribute = PaymentAttribute::Fingerprint(self.origin.fingerprint);
+    pub(crate) fn get_fingerprint_key(&self) -> Option<PaymentKey> {
+        let attribute = PaymentAttribute::Fingerprint(self.fingerprint);
         self.sibling_ids.is_some().then(|| attribute.compute_key())
     }
 
-    fn list_sibling_keys(&self) -> Option<[SiblingKey; 2]> {
-        let first_id = self.sibling_ids.as_ref()?[0];
-        Some([Some(self.origin.fingerprint), None].map(|it| (first_id, self.amount, it)))
-    }
-
-    fn has_instruction_id_of(&self, record: &TransferRecord) -> bool {
-        record.transfer.get_payment().is_some_and(|recorded| {
-            // `is_recorded_as` compares the digest of a summary's id.
-            recorded.instruction_id == self.details.instruction_id
-                || recorded.summary.as_ref().is_some_and(|summary| summary.id_digest.is_some())
-        })
+    pub(crate) fn has_instruction_id_of(&self, record: &TransferRecord) -> bool {
+        let recorded = record.transfer.get_payment();
+        recorded.is_some_and(|recorded| recorded.instruction_id == self.details.instruction_id)
     }
 }

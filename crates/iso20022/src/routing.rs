@@ -76,7 +76,7 @@ impl<'a> Router<'a> {
         route: &mut Route,
     ) -> Result<AccountId, StatusReason> {
         // Any other code would tell the bank that a payment whose original may be paid has failed.
-        if let Resolution::Rejected(reason)
+        if let Resolution::Rejected(_, reason)
         | Resolution::Unrecorded(PaymentStatus::Rejected(reason)) = &instruction.resolution
         {
             return Err(reason.clone());
@@ -233,7 +233,7 @@ impl Route {
     pub fn create_transfer(&self, instruction: &Instruction, has_debit_account: bool) -> Transfer {
         let id = match &instruction.resolution {
             Resolution::Resend(transfer) => return Transfer::clone(transfer),
-            Resolution::New(id) => *id,
+            Resolution::New(id) | Resolution::Rejected(id, _) => *id,
             _ => instruction.id,
         };
         let credit_account = (self.credit_account.as_ref().map_err(|reason| reason.code))

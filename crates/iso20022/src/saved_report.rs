@@ -7,7 +7,6 @@ use zledger_types::{
     Genesis, PaymentDetails, PaymentType, Reason, Status, Transfer, is_placeholder,
 };
 
-use crate::digest::compute_id_digest;
 use crate::report::INCOMING_NOTE_PREFIX;
 use crate::xml::{Element, parse_document};
 use crate::{
@@ -209,7 +208,6 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
         [&ids.end_to_end_id, &ids.transaction_id, &ids.instruction_id]
             .map(|id| id.as_deref().filter(|id| !is_placeholder(id)));
     let summary = payment.and_then(|payment| payment.summary.as_ref());
-    let compare_digest = |id| Some(summary?.id_digest? == compute_id_digest(id));
     // Each item is a name, and whether the id is the recorded one if that is known.
     let mut comparisons = Vec::new();
     if let Some(id) = end_to_end_id {
@@ -224,17 +222,17 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
     }
     if let Some(id) = transaction_id.filter(|_| has_uetr || !has_derived_id) {
         let is_match = payment.and_then(PaymentDetails::get_transaction_id).map(|it| it == id);
-        let is_match = is_match.or_else(|| compare_digest(id));
-        comparisons.push(("OrgnlTxId", is_match.or((!has_uetr).then_some(false))));
+        // A summary does not keep the `TxId` beside a UETR.
+        let can_be_absent =
+            has_uetr || (summary.is_some() && payment.is_some_and(|it| it.uetr.is_some()));
+        comparisons.push(("OrgnlTxId", is_match.or((!can_be_absent).then_some(false))));
     }
     if let Some(id) = instruction_id {
-        let is_match = payment.is_some_and(|it| {
-            it.get_instruction_id() == Some(id)
-                || (it.uetr.is_none() && compare_digest(id) == Some(true))
-        });
+        let is_match = payment.is_some_and(|it| it.get_instruction_id() == Some(id));
         // A resend may renew an `InstrId` that is not its only id.
         let has_other_id = has_uetr || transaction_id.or(end_to_end_id).is_some();
-        comparisons.push(("OrgnlInstrId", (is_match || !has_other_id).then_some(is_match)));
+        let is_known = is_match || (!has_other_id && summary.is_none());
+        comparisons.push(("OrgnlInstrId", is_known.then_some(is_match)));
     }
     comparisons.iter().try_for_each(|(name, it)| require_match(name, *it != Some(false)))?;
     Ok(comparisons.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())

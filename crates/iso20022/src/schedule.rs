@@ -93,7 +93,7 @@ impl Schedule {
         let default_offset_ms = stated_offset_ms.unwrap_or(0);
         let get_offset_ms = |time: &LocalTime| time.offset_ms.unwrap_or(default_offset_ms);
         let resolve_date = |time: &LocalTime| (time.local_ms - get_offset_ms(time), time.name);
-        let resolve_time = |time: &LocalTime| {
+        let resolve_in_day = |time: &LocalTime| {
             let offset_ms = get_offset_ms(time);
             let Some(date) = self.settlement_date else {
                 return (
@@ -108,6 +108,16 @@ impl Schedule {
                 elapsed_ms => (elapsed_ms - 1).rem_euclid(DAY_MS) + 1,
             };
             (resolve_date(&date).0 + elapsed_ms, time.name)
+        };
+        // In another zone than `FrTm`, an earlier time of day is on the next day.
+        let start_time = self.times.iter().rfind(|time| time.name == START_TIME_NAME);
+        let resolve_time = |time: &LocalTime| {
+            let (time_ms, name) = resolve_in_day(time);
+            let is_next_day = name != START_TIME_NAME
+                && start_time.is_some_and(|start| {
+                    get_offset_ms(start) != get_offset_ms(time) && time_ms < resolve_in_day(start).0
+                });
+            (time_ms + i64::from(is_next_day) * DAY_MS, name)
         };
         // In an unknown zone, a date or time has begun once the sender's own clock has reached it.
         let reached_ms = self.creation_local_ms.min(Some(now_ms + MAX_OFFSET_MS));

@@ -45,6 +45,10 @@ impl Camt053Encoder {
                 ("ITBD", format!("{end:.3}"))
             }
         };
+        let creation_time = match summary.is_closed || start <= self.request_time {
+            true => end.clone(),
+            false => format!("{:.3}", self.request_time),
+        };
         let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
         // An importer that drops repeated ids must still book the closed statement, and its revisions.
@@ -56,7 +60,7 @@ impl Camt053Encoder {
         writer.open("BkToCstmrStmt");
         writer.write_element("GrpHdr", |writer| {
             writer.write_text("MsgId", &id);
-            writer.write_text("CreDtTm", &end);
+            writer.write_text("CreDtTm", &creation_time);
         });
         writer.open("Stmt");
         writer.write_text("Id", &id);

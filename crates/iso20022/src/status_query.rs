@@ -5,37 +5,67 @@
 
 use uuid::Uuid;
 use zledger_types::{
-    PaymentAttribute, PaymentKey, PaymentType, SharedId, Transfer, TransferId, TransferRecord,
-    is_placeholder,
+    BankId, PaymentAttribute, PaymentKey, PaymentType, SharedId, Transfer, TransferId,
+    TransferRecord, is_placeholder,
 };
 
+use crate::digest::compute_message_digest;
 use crate::identification::{derive_fallback_id, read_id};
 use crate::payment::list_transactions;
 use crate::quotation::{QueryContext, Quotation};
+use crate::resemblance::is_paid;
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
+
+/// The number of transfer ids under which a `MsgId` and `EndToEndId` are searched for payments that
+/// have no message digest: for a whole pacs.028, and at least for one `TxInf`.
+const SIBLING_ID_BUDGET: usize = 256;
+const MIN_SIBLING_ID_COUNT: usize = 2;
 
 /// One `TxInf`.
 #[derive(Debug)]
 pub struct StatusQuery {
     quotation: Quotation,
     original: Option<MessageHeader>,
-    /// Each id that the payment can have. Empty if the query gives too little to derive one.
+    /// Whether the query has the ids from which a new payment's transfer id is derived.
+    is_complete: bool,
+    is_truncated: bool,
+    /// Each id that the payment can have.
     candidate_ids: Vec<TransferId>,
     /// Ids that exist only if several payments match the query.
     repeat_ids: Vec<TransferId>,
     /// The ids that release 0.1 gave to every payment with the query's placeholder in `TxId`.
     placeholder_ids: Vec<TransferId>,
+    /// Those of the types under which the payment is searched by `MsgId`.
+    message_digests: Vec<[u8; 8]>,
 }
 
 impl StatusQuery {
-    /// Iterates over the ids to look up, of which there are at most 6.
+    /// Iterates over the ids to look up.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
         self.candidate_ids.iter().chain(&self.repeat_ids).chain(&self.placeholder_ids).copied()
     }
 
+    /// Iterates over the keys to look up. With `receiver`, only that bank's payments matter.
+    pub fn list_keys(&self, receiver: Option<BankId>) -> impl Iterator<Item = PaymentKey> {
+        let end_to_end_id = self.quotation.ids.end_to_end_id.as_deref().unwrap_or_default();
+        let compute_key =
+            move |&it| PaymentAttribute::Message(it, end_to_end_id, receiver).compute_key();
+        self.list_id_keys().chain(self.message_digests.iter().map(compute_key))
+    }
+
+    /// Returns the key of the most specific quoted id, which every similar payment has.
+    pub fn get_similarity_key(&self) -> Option<PaymentKey> {
+        self.list_id_keys().next()
+    }
+
+    /// Records that [`Self::get_similarity_key`] has more payments than were read.
+    pub fn mark_search_truncated(&mut self) {
+        self.is_truncated = true;
+    }
+
     /// Iterates over the keys of payments whose transfer id follows from an id that the query omits.
-    pub fn list_keys(&self) -> impl Iterator<Item = PaymentKey> {
+    fn list_id_keys(&self) -> impl Iterator<Item = PaymentKey> {
         let Quotation { ids, transfer_id, .. } = &self.quotation;
         let [transaction_id, end_to_end_id] = [&ids.transaction_id, &ids.end_to_end_id]
             .map(|id| id.as_deref().filter(|id| !is_placeholder(id)));
@@ -83,29 +113,41 @@ impl StatusQuery {
         records: &[&'a TransferRecord],
         context: QueryContext<'_>,
     ) -> Result<&'a TransferRecord, StatusReason> {
-        let has_repeat = records.iter().any(|it| self.repeat_ids.contains(&it.transfer.id));
-        let (mut matches, mut mismatch, mut similar_id) = (Vec::new(), None, None);
+        let has_repeat = records.iter().any(|it| self.is_repeat(&it.transfer));
+        let (mut matches, mut mismatch, mut similar) = (Vec::new(), None, Vec::new());
         for &record in records {
-            let is_candidate = self.candidate_ids.contains(&record.transfer.id);
+            let is_candidate = self.candidate_ids.contains(&record.transfer.id)
+                && !self.quotation.has_unverified_id(&record.transfer);
             match (is_candidate, self.quotation.find_mismatch(&record.transfer, context)) {
                 (true, None) => matches.push(record),
                 (true, name) => mismatch = mismatch.or(name),
-                (false, None) => similar_id = Some(Uuid::from(record.transfer.id).simple()),
+                (false, None) => similar.push(record),
                 (false, Some(_)) => {}
             }
         }
+        let similar = similar.into_iter().max_by_key(|record| is_paid(record));
+        let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
         let detail = match (&matches[..], mismatch, similar_id) {
             _ if has_repeat || matches.len() > 1 => {
                 "several payments match; give ClrSysRef, OrgnlMsgNmId or OrgnlTxRef, or resend the \
                  message"
+            }
+            ([record, ..], _, Some(id)) if !is_paid(record) && similar.is_some_and(is_paid) => {
+                &format!("a rejected payment matches, and so does the paid one with ClrSysRef {id}")
+            }
+            ([record, ..], ..) if !is_paid(record) && self.may_have_missed_original(record) => {
+                "a rejected payment matches, but a paid one may too; give OrgnlUETR or ClrSysRef"
             }
             ([record, ..], ..) => return Ok(record),
             ([], Some(name), _) => &format!("the payment with this id has another {name}"),
             ([], None, Some(id)) => {
                 &format!("the ids identify no payment, but it may be the one with ClrSysRef {id}")
             }
-            ([], None, None) if self.candidate_ids.is_empty() => {
+            ([], None, None) if !self.is_complete => {
                 "a TxInf needs OrgnlUETR, OrgnlTxId, ClrSysRef, or OrgnlEndToEndId with OrgnlGrpInf"
+            }
+            ([], None, None) if self.is_truncated => {
+                "too many payments have one of these ids; give OrgnlUETR or ClrSysRef"
             }
             ([], None, None) => {
                 let detail = "this region has no payment with these ids; resending it is safe";
@@ -114,6 +156,24 @@ impl StatusQuery {
         };
         Err(ReasonCode::Narrative.with_detail(detail))
     }
+
+    /// Returns whether `transfer` has the quoted `MsgId` and `EndToEndId`, and is not the first.
+    fn is_repeat(&self, transfer: &Transfer) -> bool {
+        let is_sibling = transfer.get_payment().is_some_and(|payment| {
+            !payment.has_own_id()
+                && payment
+                    .origin
+                    .is_some_and(|it| self.message_digests.contains(&it.message_digest))
+        });
+        self.repeat_ids.contains(&transfer.id)
+            || (is_sibling && !self.candidate_ids.contains(&transfer.id))
+    }
+
+    fn may_have_missed_original(&self, record: &TransferRecord) -> bool {
+        let has_no_key = !self.message_digests.is_empty() && self.get_similarity_key().is_none();
+        self.is_truncated
+            || (has_no_key && record.transfer.get_payment().is_some_and(|it| it.is_duplicate()))
+    }
 }
 
 pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>, StatusReason> {
@@ -121,16 +181,22 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
     let groups = groups.collect::<Result<Vec<_>, _>>()?;
     if message.list_children("TxInf").next().is_none() && !groups.is_empty() {
         // The ledger has no index of messages. A rejection could be taken for that of the payments.
-        let create = |group| create_query(Quotation::default(), Some(group));
+        let create = |group| create_query(Quotation::default(), Some(group), 0);
         list_transactions(message, "OrgnlGrpInf")?;
         return Ok(groups.into_iter().map(create).collect());
     }
     let default_group = groups.first().filter(|_| groups.len() == 1);
+    let transactions = list_transactions(message, "TxInf")?;
+    let id_count = (SIBLING_ID_BUDGET / transactions.len()).max(MIN_SIBLING_ID_COUNT);
     let read_query = |transaction: &Element| {
         let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
-        Ok(create_query(Quotation::read(transaction)?, group.or_else(|| default_group.cloned())))
+        Ok(create_query(
+            Quotation::read(transaction)?,
+            group.or_else(|| default_group.cloned()),
+            id_count,
+        ))
     };
-    list_transactions(message, "TxInf")?.into_iter().map(read_query).collect()
+    transactions.into_iter().map(read_query).collect()
 }
 
 fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
@@ -138,13 +204,18 @@ fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
     Ok(MessageHeader { id: require_id("OrgnlMsgId")?, name: require_id("OrgnlMsgNmId")? })
 }
 
-fn create_query(mut quotation: Quotation, original: Option<MessageHeader>) -> StatusQuery {
+fn create_query(
+    mut quotation: Quotation,
+    original: Option<MessageHeader>,
+    sibling_id_count: usize,
+) -> StatusQuery {
     let name = original.as_ref().map_or("", |original| &original.name);
     let named_type = PaymentType::ALL.into_iter().find(|it| name.starts_with(it.as_str()));
     quotation.payment_type = named_type;
     let Quotation { ids, transfer_id, .. } = &quotation;
     let mut candidate_ids = Vec::from_iter(*transfer_id);
     let (mut repeat_ids, mut placeholder_ids) = (Vec::new(), Vec::new());
+    let mut message_digests = Vec::new();
     let is_searched = |&it: &PaymentType| transfer_id.is_none() && named_type.unwrap_or(it) == it;
     for payment_type in PaymentType::ALL.into_iter().filter(is_searched) {
         match (ids.derive_transfer_id(payment_type), &original, &ids.end_to_end_id) {
@@ -153,15 +224,26 @@ fn create_query(mut quotation: Quotation, original: Option<MessageHeader>) -> St
                 let derive_id =
                     |it| derive_fallback_id(payment_type, &original.id, end_to_end_id, it);
                 candidate_ids.push(derive_id(0));
-                repeat_ids.push(derive_id(1));
+                repeat_ids.extend((1..sibling_id_count).map(derive_id));
+                message_digests.push(compute_message_digest(payment_type, &original.id));
             }
             _ => {}
         }
-        // Such a record can confirm `EndToEndId`, but not the `MsgId` that identifies a later one.
-        let is_identified = original.is_none()
-            && ids.end_to_end_id.as_deref().is_some_and(|id| !is_placeholder(id));
-        let list = if is_identified { &mut candidate_ids } else { &mut placeholder_ids };
-        list.extend(ids.derive_placeholder_id(payment_type));
+        placeholder_ids.extend(ids.derive_placeholder_id(payment_type));
     }
-    StatusQuery { quotation, original, candidate_ids, repeat_ids, placeholder_ids }
+    let is_complete = !candidate_ids.is_empty();
+    // Such a record can confirm `EndToEndId`, but not the `MsgId` that identifies a later one.
+    if original.is_none() && ids.end_to_end_id.as_deref().is_some_and(|id| !is_placeholder(id)) {
+        candidate_ids.append(&mut placeholder_ids);
+    }
+    StatusQuery {
+        quotation,
+        original,
+        is_complete,
+        is_truncated: false,
+        candidate_ids,
+        repeat_ids,
+        placeholder_ids,
+        message_digests,
+    }
 }

@@ -140,6 +140,15 @@ impl Context {
         Now { unix_ms: self.clock.lock().estimate_time(now).unix_ms, ..now }
     }
 
+    /// Returns whether `replica` runs a release that knows no secondary keys of payments.
+    pub fn lacks_payment_keys(&self, replica: u8) -> bool {
+        self.peer_versions.get_version(replica).is_some_and(|it| it < ProtocolVersion::V3)
+    }
+
+    pub fn has_earlier_leader(&self) -> bool {
+        self.get_leader().is_some_and(|leader| self.lacks_payment_keys(leader))
+    }
+
     pub fn get_leader(&self) -> Option<u8> {
         self.consensus_status.lock().leader.filter(|_| !self.health.has_failed())
     }

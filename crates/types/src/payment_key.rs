@@ -8,7 +8,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Amount, Currency, PaymentDetails, PaymentType, Transfer, TransferId, TransferRecord};
+use crate::{
+    Amount, BankId, Currency, PaymentDetails, PaymentOrigin, PaymentType, Transfer, TransferId,
+    TransferRecord,
+};
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
 const PLACEHOLDERS: [&str; 14] = [
@@ -41,8 +44,17 @@ pub enum PaymentAttribute<'a> {
     OtherId(SharedId<'a>),
     /// An id, with the values that no resend changes.
     IdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
-    /// Like `IdWithAmount`, for a payment whose message was flagged as a possible duplicate.
+    /// The `TxId` of a payment whose message was flagged as a possible duplicate.
     FlaggedIdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
+    /// An id and the content digest of a flagged payment.
+    FlaggedIdWithContent(SharedId<'a>, [u8; 8]),
+    /// The `EndToEndId` of a flagged payment.
+    FlaggedEndToEndId(&'a str, OwnIds, PaymentType, Amount, Currency),
+    /// The content digest of a flagged payment that has no `EndToEndId`.
+    FlaggedContent([u8; 8], OwnIds),
+    /// The message digest and `EndToEndId` of a payment without UETR and `TxId`, and optionally the
+    /// bank that receives it.
+    Message([u8; 8], &'a str, Option<BankId>),
     /// The fingerprint of a payment without UETR and `TxId`.
     Fingerprint([u8; 8]),
     /// The fingerprint of a payment whose message was flagged as a possible duplicate.
@@ -53,6 +65,9 @@ pub enum PaymentAttribute<'a> {
     /// The treasury's key of each command that activates a protocol version.
     Activation,
 }
+
+/// Whether a payment has a UETR, and whether it has a `TxId`.
+type OwnIds = [bool; 2];
 
 /// What a payment can share with a resend that has another transfer id.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -94,6 +109,8 @@ pub struct PaymentRecords {
     pub remotely_used_ids: BTreeSet<TransferId>,
     /// The Unix time at which the region left protocol version 1, if it has ever had that.
     pub activation_time_ms: Option<u64>,
+    /// Whether the leader runs an earlier release, which cannot check a [`Precondition`].
+    pub has_earlier_leader: bool,
 }
 
 /// A write's requirement that its bank has recorded no payment with any of `keys` above `height`.
@@ -149,6 +166,40 @@ impl PaymentDetails {
         self.rejection_code.as_deref() == Some("AM05")
     }
 
+    /// Returns whether a UETR is known, and whether a `TxId` is.
+    pub fn get_own_ids(&self) -> OwnIds {
+        [self.uetr.is_some(), self.get_transaction_id().is_some()]
+    }
+
+    /// Returns a digest of `MsgId` and the transaction that is independent of the transfer id.
+    pub fn compute_fingerprint(&self, origin: PaymentOrigin) -> [u8; 8] {
+        let instruction_id =
+            self.instruction_id.as_deref().filter(|_| self.get_end_to_end_id().is_none());
+        let mut hasher = Sha256::new_with_prefix(origin.message_digest);
+        hasher.update(origin.content_digest);
+        hasher.update([&self.end_to_end_id, instruction_id.unwrap_or_default()].join("\0"));
+        *hasher.finalize().first_chunk().expect("SHA-256 has 32 bytes")
+    }
+
+    /// Returns what a flagged payment with `own_ids` shares with an original that has none of them.
+    pub fn get_flagged_attribute(
+        &self,
+        origin: PaymentOrigin,
+        own_ids: OwnIds,
+        (amount, currency): (Amount, Currency),
+    ) -> PaymentAttribute<'_> {
+        match self.get_end_to_end_id() {
+            Some(id) => PaymentAttribute::FlaggedEndToEndId(
+                id,
+                own_ids,
+                self.payment_type,
+                amount,
+                currency,
+            ),
+            None => PaymentAttribute::FlaggedContent(origin.content_digest, own_ids),
+        }
+    }
+
     /// Iterates over the ids other than the UETR.
     pub fn list_shared_ids(&self) -> impl Iterator<Item = SharedId<'_>> {
         let transaction_id = self.get_transaction_id().map(SharedId::Transaction);
@@ -163,24 +214,25 @@ impl PaymentDetails {
 impl Transfer {
     /// Returns the secondary keys, which only a transfer from an ISO 20022 message has.
     pub fn list_payment_keys(&self) -> Vec<PaymentKey> {
-        let Some(payment) = self.get_payment().filter(|payment| !payment.is_duplicate()) else {
+        let Some(payment) = self.get_payment() else {
             return Vec::new();
         };
         let (payment_type, amount, currency) = (payment.payment_type, self.amount, self.currency);
-        let is_flagged = payment.origin.is_some_and(|origin| origin.is_flagged);
+        let flagged_origin = payment.origin.filter(|origin| origin.is_flagged);
         let mut attributes = Vec::new();
         if payment.uetr.is_none() {
             attributes.push(PaymentAttribute::TransferId(self.id));
         }
+        if payment.is_duplicate() {
+            return attributes.into_iter().map(PaymentAttribute::compute_key).collect();
+        }
         for id in payment.list_shared_ids() {
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
-            if is_flagged {
-                attributes.push(PaymentAttribute::FlaggedIdWithAmount(
-                    id,
-                    payment_type,
-                    amount,
-                    currency,
-                ));
+            if let Some(origin) = flagged_origin {
+                attributes.push(PaymentAttribute::FlaggedIdWithContent(id, origin.content_digest));
+                let attribute =
+                    PaymentAttribute::FlaggedIdWithAmount(id, payment_type, amount, currency);
+                attributes.extend(matches!(id, SharedId::Transaction(_)).then_some(attribute));
             }
             let is_other_id = match id {
                 SharedId::Transaction(_) => payment.uetr.is_some(),
@@ -190,12 +242,20 @@ impl Transfer {
             };
             attributes.extend(is_other_id.then_some(PaymentAttribute::OtherId(id)));
         }
-        if let Some(fingerprint) = payment.origin.map(|origin| origin.fingerprint) {
+        if let Some(origin) = flagged_origin {
             attributes
-                .extend(is_flagged.then_some(PaymentAttribute::FlaggedFingerprint(fingerprint)));
-            if !payment.has_own_id() {
-                attributes.push(PaymentAttribute::Fingerprint(fingerprint));
-            }
+                .push(PaymentAttribute::FlaggedFingerprint(payment.compute_fingerprint(origin)));
+            attributes.push(payment.get_flagged_attribute(
+                origin,
+                payment.get_own_ids(),
+                (amount, currency),
+            ));
+        }
+        if let Some(origin) = payment.origin.filter(|_| !payment.has_own_id()) {
+            attributes.push(PaymentAttribute::Fingerprint(payment.compute_fingerprint(origin)));
+            attributes.extend([None, Some(self.credit_account.bank())].map(|receiver| {
+                PaymentAttribute::Message(origin.message_digest, &payment.end_to_end_id, receiver)
+            }));
         }
         attributes.into_iter().map(PaymentAttribute::compute_key).collect()
     }

@@ -1,10 +1,10 @@
 //! What a transfer carries for its two banks: the sender's text, or the ids of an ISO 20022 payment.
 //!
-//! Version 1 has only text, and so keeps a payment as a *summary*, whose last three fields are
+//! Version 1 has only text, and so keeps a payment as a *summary*, whose last two fields are
 //! optional:
 //!
 //! ```text
-//! END_TO_END_ID [pacs.008 digest=HEX uetr=UUID rejected=CODE id=HEX]
+//! END_TO_END_ID [pacs.008 digest=HEX uetr=UUID rejected=CODE]
 //! ```
 
 use std::borrow::Cow;
@@ -71,8 +71,10 @@ pub struct PaymentDetails {
 /// What the chain keeps of the message in which a payment first arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaymentOrigin {
-    /// A digest of `MsgId` and the transaction that is independent of the transfer id.
-    pub fingerprint: [u8; 8],
+    /// A digest of the type and `MsgId`.
+    pub message_digest: [u8; 8],
+    /// A digest of the type and the transaction, without its ids and its date.
+    pub content_digest: [u8; 8],
     /// `IntrBkSttlmDt`, in days since 1970-01-01.
     pub settlement_day: Option<u32>,
     /// Whether the message was flagged as a possible duplicate, so that its original may follow.
@@ -84,8 +86,6 @@ pub struct PaymentOrigin {
 pub struct PaymentSummary {
     /// `EndToEndId`, or its start if release 0.1 has shortened it.
     pub end_to_end_prefix: String,
-    /// A digest of the `TxId` beside a UETR, or of an `InstrId` that is the only id.
-    pub id_digest: Option<[u8; 4]>,
 }
 
 impl PaymentType {
@@ -164,9 +164,6 @@ impl PaymentDetails {
         if let Some(code) = &self.rejection_code {
             _ = write!(text, " rejected={code}");
         }
-        if let Some(digest) = self.summary.as_ref().and_then(|summary| summary.id_digest) {
-            _ = write!(text, " id={:08x}", u32::from_be_bytes(digest));
-        }
         text + "]"
     }
 
@@ -176,11 +173,7 @@ impl PaymentDetails {
         let (type_name, fields) = fields.split_once(' ')?;
         let find_field = |key| fields.split(' ').find_map(|field| field.strip_prefix(key));
         let uetr = find_field("uetr=").and_then(|uetr| uetr.parse::<Uuid>().ok());
-        let id_digest = find_field("id=").and_then(|it| u32::from_str_radix(it, 16).ok());
-        let summary = PaymentSummary {
-            end_to_end_prefix: end_to_end_id.to_owned(),
-            id_digest: id_digest.map(u32::to_be_bytes),
-        };
+        let summary = PaymentSummary { end_to_end_prefix: end_to_end_id.to_owned() };
         let mut payment = Self {
             payment_type: PaymentType::ALL.into_iter().find(|it| it.as_str() == type_name)?,
             digest: u64::from_str_radix(find_field("digest=")?, 16).ok()?.to_be_bytes(),
@@ -299,7 +292,8 @@ mod tests {
             digest: [2; 8],
             rejection_code: Some("AC02".to_owned()),
             origin: Some(PaymentOrigin {
-                fingerprint: [3; 8],
+                message_digest: [3; 8],
+                content_digest: [4; 8],
                 settlement_day: Some(u32::MAX),
                 is_flagged: true,
             }),

@@ -89,8 +89,12 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
     };
     let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
-    let origin =
-        PaymentOrigin { fingerprint: [0xf1; 8], settlement_day: Some(20_827), is_flagged: true };
+    let origin = PaymentOrigin {
+        message_digest: [0xf1; 8],
+        content_digest: [0xf2; 8],
+        settlement_day: Some(20_827),
+        is_flagged: true,
+    };
     let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
     let references = [
         ("payment", Reference::Payment(payment.into())),

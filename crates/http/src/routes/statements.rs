@@ -95,7 +95,11 @@ pub(crate) async fn get_account_statement<B: Backend>(
             return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
         }
     };
-    let end = convert_time(cursor.query.to_ms.unwrap_or_default());
+    let end_ms = cursor.query.to_ms.unwrap_or_default();
+    // A period that has not begun ends at its start, which is not the time of the statement.
+    let is_empty = query.from_ms >= Some(end_ms);
+    let end =
+        convert_time(if is_empty { end_ms.min(get_ledger_time_ms(&service)) } else { end_ms });
     let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
     let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
     let renderer = service.renderer.clone();
@@ -112,6 +116,11 @@ pub(crate) async fn get_account_statement<B: Backend>(
     Ok(attach_permit(response, permit).await)
 }
 
+fn get_ledger_time_ms<B: Backend>(service: &Service<B>) -> u64 {
+    let clock = service.backend.get_status().clock;
+    clock.unix_ms + clock.ledger_lead_ms
+}
+
 /// Opens a statement that states its end. An unfinished period ends at the current ledger time, once
 /// a later block shows that no further entry can be booked before it.
 async fn open_dated_statement<B: Backend>(
@@ -124,8 +133,7 @@ async fn open_dated_statement<B: Backend>(
         return Ok(current);
     }
     let create_query = || {
-        let clock = service.backend.get_status().clock;
-        let now_ms = clock.unix_ms + clock.ledger_lead_ms + 1;
+        let now_ms = get_ledger_time_ms(service) + 1;
         let end_ms = now_ms.max(query.from_ms.unwrap_or(0)).min(query.to_ms.unwrap_or(u64::MAX));
         (StatementQuery { to_ms: Some(end_ms), ..query }, end_ms > now_ms)
     };

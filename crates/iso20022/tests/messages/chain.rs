@@ -5,12 +5,16 @@ use zledger_types::{
     BankId, PaymentRecords, Position, Reason, RegionId, Status, Transfer, TransferRecord,
 };
 
+use crate::status::parse_query;
 use crate::support::{Ledger, format_status, parse_payments};
 
 #[derive(Default)]
 pub struct Chain {
     pub records: Vec<TransferRecord>,
     pub activation_time_ms: Option<u64>,
+    pub has_earlier_leader: bool,
+    /// The number of payments for which there are funds.
+    pub max_settled_count: Option<usize>,
 }
 
 impl Chain {
@@ -21,6 +25,9 @@ impl Chain {
         }
         let status = match transfer.credit_account.bank() {
             BankId::TREASURY => Status::Rejected(Reason::AccountNotFound),
+            _ if self.max_settled_count == Some(self.count_settled()) => {
+                Status::Rejected(Reason::InsufficientFunds)
+            }
             _ => Status::Settled,
         };
         let position = Position { height: self.records.len() as u64 + 1, index: 0 };
@@ -33,11 +40,27 @@ impl Chain {
         self.records.iter().filter(|record| record.status == Status::Settled).count()
     }
 
+    /// Returns the status for a `TxInf` with `content`.
+    pub fn answer_query(&self, content: &str) -> String {
+        let query = parse_query(content);
+        let records = Vec::from_iter(self.records.iter().filter(|record| {
+            query.list_transfer_ids().any(|id| id == record.transfer.id)
+                || query
+                    .list_keys(None)
+                    .any(|key| record.transfer.list_payment_keys().contains(&key))
+        }));
+        format_status(&query.create_report(&records, Ledger::new().get_query_context()).status)
+    }
+
     /// Returns the statuses of the payments in `message`.
     pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
         let mut payments = parse_payments(message).unwrap();
         let (lookup, activation_time_ms) = (create_lookup(&payments), self.activation_time_ms);
-        let mut found = PaymentRecords { activation_time_ms, ..PaymentRecords::default() };
+        let mut found = PaymentRecords {
+            activation_time_ms,
+            has_earlier_leader: self.has_earlier_leader,
+            ..PaymentRecords::default()
+        };
         for record in &self.records {
             if lookup.ids.contains(&record.transfer.id) {
                 found.by_id.insert(record.transfer.id, vec![record.clone()]);

@@ -5,6 +5,8 @@ mod directory;
 mod forms;
 mod identity;
 mod payments;
+mod queries;
+mod resends;
 mod routing;
 mod status;
 mod support;

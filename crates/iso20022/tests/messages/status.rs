@@ -12,7 +12,7 @@ use crate::support::{
     parse_instruction, parse_payments,
 };
 
-fn parse_query(content: &str) -> StatusQuery {
+pub fn parse_query(content: &str) -> StatusQuery {
     let message = format!(
         "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03'><FIToFIPmtStsReq>\
          <GrpHdr><MsgId>Q-1</MsgId></GrpHdr><TxInf>{content}</TxInf></FIToFIPmtStsReq></Document>"

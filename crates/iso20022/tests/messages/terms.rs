@@ -105,6 +105,16 @@ fn a_time_in_another_zone_falls_within_the_settlement_date() {
 }
 
 #[test]
+fn a_limit_in_another_zone_follows_the_start_time() {
+    let times = "<SttlmTmReq><FrTm>07:00:00+08:00</FrTm><RjctTm>17:00:00Z</RjctTm></SttlmTmReq>";
+    let ledger = Ledger { time: "2026-03-01T23:30:00Z".parse().unwrap(), ..Ledger::new() };
+    for date in [String::new(), format_date("2026-03-02"), format_date("2026-03-02+08:00")] {
+        let route = ledger.route_message(&format_limited_message("", &(date + times)));
+        assert_eq!(route, format!("{DEFAULT_ROUTE} 2026-03-02T17:00:00Z"));
+    }
+}
+
+#[test]
 fn a_date_in_an_unknown_zone_begins_by_the_clock_of_the_sender() {
     let ledger = Ledger { time: "2026-03-02T22:00:00Z".parse().unwrap(), ..Ledger::new() };
     let format_start = |time| format_date("2026-03-03") + &format_time("FrTm", time);

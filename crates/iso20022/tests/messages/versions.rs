@@ -135,8 +135,8 @@ fn list_colliding_messages() -> [[String; 2]; 2] {
 }
 
 #[test]
-fn every_version_tells_payments_apart_by_their_second_id() {
-    for version in ProtocolVersion::list_supported() {
+fn later_versions_tell_payments_apart_by_their_second_id() {
+    for version in ProtocolVersion::list_supported().filter(|&it| it > ProtocolVersion::V1) {
         for [first, second] in list_colliding_messages() {
             let (ledger, mut chain) = (Ledger { version, ..Ledger::new() }, Chain::default());
             let statuses = [&first, &second, &first].map(|it| chain.submit_message(&ledger, it));
@@ -145,16 +145,33 @@ fn every_version_tells_payments_apart_by_their_second_id() {
     }
 }
 
-/// A known issue: the summaries of releases 0.1 and 0.2 have no trace of these ids.
+#[test]
+fn a_summary_has_only_the_fields_that_release_0_2_reads() {
+    for [message, _] in list_colliding_messages() {
+        let transfer =
+            create_version_1_ledger().create_transfer(&parse_instruction(message).unwrap());
+        let fields = transfer.get_reference_text().unwrap().split_once(" digest=").unwrap().1;
+        assert_eq!(fields[16..].replace(&format!(" uetr={UETR}"), ""), "]");
+    }
+}
+
+fn submit_at_version_1(messages: [String; 2]) -> [String; 2] {
+    let mut chain = Chain::default();
+    messages.map(|message| chain.submit_message(&create_version_1_ledger(), &message))
+}
+
+#[test]
+fn a_summary_confirms_no_payment_whose_only_id_is_its_instruction_id() {
+    let [messages, _] = list_colliding_messages();
+    assert_eq!(submit_at_version_1(messages), ["ACSC", "PDNG NARR"]);
+}
+
+/// A known issue: a summary has no trace of the `TxId` beside a UETR.
 #[test]
 #[should_panic(expected = "an unpaid payment is reported as settled")]
 fn an_earlier_summary_tells_payments_apart_by_their_second_id() {
-    let [[first, second], _] = list_colliding_messages();
-    let mut transfer =
-        create_version_1_ledger().create_transfer(&parse_instruction(first).unwrap());
-    let (summary, _) = transfer.get_reference_text().unwrap().split_once(" id=").unwrap();
-    transfer.reference = Some(format!("{summary}]").into());
-    let status = create_upgraded_chain(transfer).submit_message(&Ledger::new(), &second);
+    let [_, messages] = list_colliding_messages();
+    let [_, status] = submit_at_version_1(messages);
     assert_ne!(status, "ACSC", "an unpaid payment is reported as settled");
 }
 

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::Status;
+use zledger_types::Now;
 use zledger_types::encoding::Format;
-use zledger_types::{Now, ProtocolVersion};
 
 use super::{Node, NodeMessage, SubmitError};
 use crate::Ports;
@@ -17,14 +17,14 @@ impl Node {
     pub(super) fn forward_submissions(&mut self, status: Status, ports: &impl Ports) {
         let Some(leader) = status.leader else { return };
         for (submission_id, submission) in self.submissions.take_unsent() {
-            if leader != self.context.replica() && submission.is_member_command() {
+            if (leader != self.context.replica() && submission.is_member_command())
+                || (!submission.guarded_keys.is_empty() && self.context.lacks_payment_keys(leader))
+            {
                 self.submissions.handle_answer(submission_id, Err(SubmitError::StaleLookup));
                 continue;
             }
-            // A leader of an earlier release knows no secondary keys.
-            let version = self.context.peer_versions.get_version(leader);
             let (term, keys) = (status.term, submission.guarded_keys.to_vec());
-            let message = if keys.is_empty() || version.is_some_and(|it| it < ProtocolVersion::V3) {
+            let message = if keys.is_empty() {
                 NodeMessage::Forward { term, submission_id, submission }
             } else {
                 NodeMessage::GuardedForward { term, submission_id, submission, keys }

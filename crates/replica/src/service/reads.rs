@@ -100,8 +100,10 @@ impl<P: Ports> Service<P> {
         lookup: PaymentLookup,
     ) -> Result<PaymentRecords, ServiceError> {
         let item_count = lookup.ids.len() + lookup.keys.len();
-        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
-            .await
+        let records = self
+            .read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
+            .await?;
+        Ok(PaymentRecords { has_earlier_leader: self.context.has_earlier_leader(), ..records })
     }
 
     /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.

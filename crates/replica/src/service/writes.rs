@@ -110,7 +110,10 @@ impl<P: Ports> Service<P> {
             let Some((known, mut submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
-            self.apply_precondition(bank, precondition, &mut submission)?;
+            // The records of an earlier attempt would fail the precondition.
+            if !(*may_be_recorded && submission.requests.is_empty()) {
+                self.apply_precondition(bank, precondition, &mut submission)?;
+            }
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
             let admission = (self.check_own_history(&submission.requests))
@@ -186,11 +189,11 @@ impl<P: Ports> Service<P> {
     ) -> Result<(), ServiceError> {
         submission.guarded_keys = precondition.keys.clone();
         let is_met = precondition.keys.is_empty()
-            || submission.requests.is_empty()
-            || self.read_history(precondition.keys.len(), |reader| {
-                reader.meets_precondition(bank, precondition)
-            })?;
-        let cause = "payments with the same ids were recorded meanwhile";
+            || (!self.context.has_earlier_leader()
+                && self.read_history(precondition.keys.len(), |reader| {
+                    reader.meets_precondition(bank, precondition)
+                })?);
+        let cause = "payments with the same ids may have been recorded meanwhile";
         is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
     }
 

@@ -110,7 +110,8 @@ class EventDecoder:
         )
         if kind == "payment_with_origin":
             reader.raise_version(3)
-            _fingerprint = reader.read_bytes(8)
+            _message_digest = reader.read_bytes(8)
+            _content_digest = reader.read_bytes(8)
             _settlement_day = reader.read_optional(reader.read_integer)
             _is_flagged = reader.read_boolean()
         return end_to_end_id

@@ -4,7 +4,10 @@ use zledger_client::api::Uuid;
 use zledger_iso20022::ReportSummary;
 
 use super::payment::send_message;
-use super::resends::{add_flag, format_account, format_agent, format_payment, submit_text};
+use super::resends::{
+    add_flag, format_account, format_agent, format_group, format_payment, format_transaction,
+    submit_text,
+};
 use super::{BICS, start_cluster};
 use crate::credentials::create_credential;
 use crate::support::{CURRENCY, TestCluster, build_transfer, wait_until};
@@ -69,10 +72,10 @@ async fn query_must_agree_with_the_payment() {
     }
     assert!(mismatches.is_empty(), "{mismatches:#?}");
 
-    // A recorded copy keeps the status of its own report.
+    // The paid original agrees with this query as well as the rejected copy does.
     let duplicate = add_flag(&format_payment("M-3", "EndToEndId=E TxId=T-3"));
     assert_eq!(submit_text(&cluster, &duplicate).await, "RJCT AM05");
-    assert_eq!(send_query(&cluster, "bank-1", "OrgnlTxId=T-3", "").await, "RJCT AM05");
+    assert_eq!(send_query(&cluster, "bank-1", "OrgnlTxId=T-3", "").await, "PDNG NARR");
 }
 
 #[tokio::test]
@@ -133,4 +136,14 @@ async fn transfer_is_found_although_the_directory_lacks_its_sender() {
     assert_eq!(ReportSummary::parse(&report).unwrap().group.status, "ACSC");
     let found = receiver.get_transfer("fra", transfer.id, Some(900)).await.unwrap();
     assert_eq!(found.debit_account, "sg:900:1");
+}
+
+#[tokio::test]
+async fn receiver_finds_its_payment_at_any_index_of_a_message() {
+    let (cluster, own) = (start_cluster(1).await, format_transaction("EndToEndId=NOTPROVIDED"));
+    let other = own.replace(BICS[1], BICS[2]);
+    let transactions = [vec![&*other; 300], vec![&*own], vec![&*other; 20]].concat();
+    submit_text(&cluster, &format_group("M", &transactions)).await;
+    let ids = "OrgnlMsgId=M OrgnlEndToEndId=NOTPROVIDED";
+    assert_eq!(send_query(&cluster, "bank-2", ids, "").await, "PDNG NARR");
 }

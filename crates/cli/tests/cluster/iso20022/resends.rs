@@ -111,6 +111,27 @@ async fn flagged_resend_that_races_with_its_original_is_paid_once() {
 }
 
 #[tokio::test]
+async fn reordered_resend_that_races_with_its_original_is_settled() {
+    let cluster = start_cluster(3).await;
+    let create_client =
+        |index| cluster.pin_client("bank-1", &ReplicaName::new("sg", index)).with_retries(true);
+    let (clients, first) = ([0, 1, 2].map(create_client), format_transaction("EndToEndId=NONE"));
+    let second = first.replace("Erika", "Max");
+    for round in 0..100 {
+        let send = async |index: usize| {
+            let order =
+                if index.is_multiple_of(2) { [&*first, &second] } else { [&*second, &first] };
+            tokio::time::sleep(std::time::Duration::from_millis(index as u64)).await;
+            send_message(&clients[index % 3], format_group(&format!("M-{round}"), &order))
+                .await
+                .unwrap()
+        };
+        assert_eq!(join_all((0..8).map(send)).await.concat(), ["ACSC"; 16]);
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1200, 0));
+}
+
+#[tokio::test]
 async fn distinct_payments_settle_although_they_share_ids() {
     let cluster = start_cluster(1).await;
     let messages =
@@ -120,7 +141,7 @@ async fn distinct_payments_settle_although_they_share_ids() {
         format_payment("M-1", "EndToEndId=RENT InstrId=1"),
         format_payment("M-2", "EndToEndId=RENT InstrId=1"),
         add_flag(&format_payment("M-3", "EndToEndId=WAGE TxId=T InstrId=1 UETR")),
-        format_payment("M-4", "EndToEndId=WAGE InstrId=1 UETR"),
+        format_payment("M-4", "EndToEndId=WAGE InstrId=1 UETR").replace("Erika", "Anna"),
         add_flag(&format_payment("M-5", "EndToEndId=WAGE UETR").replace("Erika", "Max")),
         format_payment("M-6", "EndToEndId=NOTPROVIDED UETR"),
         add_flag(&format_payment("M-7", "EndToEndId=NOTPROVIDED UETR")),

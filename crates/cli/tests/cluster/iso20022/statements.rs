@@ -130,3 +130,11 @@ async fn interim_statement_has_exactly_the_entries_before_its_end() {
     };
     tokio::join!(pull_statements, run_load(), run_load(), run_load());
 }
+
+#[tokio::test]
+async fn statement_of_a_future_period_is_not_created_in_the_future() {
+    let cluster = start_cluster(1).await;
+    let query = "from=2200-01-01T00:00:00Z&format=camt053";
+    let statement = read_statement(&cluster, "sg:1:1", query).await;
+    assert!(*list_texts(&statement, "<CreDtTm>")[0] < *"2200", "{statement}");
+}

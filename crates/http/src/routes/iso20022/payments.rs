@@ -75,7 +75,10 @@ async fn find_resends<B: Backend>(
     }
     let resolve = move || {
         resolve_payments(&mut payments, &records, region, version);
-        Ok((payments, Precondition { height: records.height, keys }))
+        let is_guarded = !records.has_earlier_leader
+            && list_instructions(&payments).any(Instruction::needs_new_record);
+        let precondition = is_guarded.then_some(Precondition { height: records.height, keys });
+        Ok((payments, precondition.unwrap_or_default()))
     };
     service.run_job(item_count, resolve).await
 }

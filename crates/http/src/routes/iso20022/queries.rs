@@ -22,7 +22,7 @@ const MAX_LOOKUP_COUNT: usize = 1 << 21;
 /// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
-const SIMILAR_RECORD_COUNT: usize = 4;
+const SIMILAR_RECORD_COUNT: usize = 16;
 
 pub(super) async fn answer_queries<B: Backend>(
     service: &Service<B>,
@@ -32,8 +32,9 @@ pub(super) async fn answer_queries<B: Backend>(
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (lookup, queries) =
-        service.run_job(item_count, move || Ok((create_lookup(queries.iter()), queries))).await?;
+    let (lookup, queries) = service
+        .run_job(item_count, move || Ok((create_lookup(queries.iter(), None), queries)))
+        .await?;
     let sent = service.backend.find_payments(bank, lookup).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
@@ -44,11 +45,15 @@ pub(super) async fn answer_queries<B: Backend>(
         })
         .collect();
     let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let lookup = create_lookup(other_queries.map(|(query, _)| query));
+    let lookup = create_lookup(other_queries.map(|(query, _)| query), Some(bank));
     let received = read_received_records(service, bank, &directory, lookup).await?;
-    let answer_query = move |(query, is_sent): (StatusQuery, bool)| {
-        let mut records = list_records(&sent, &query);
-        records.extend(if is_sent { Vec::new() } else { list_records(&received, &query) });
+    let answer_query = move |(mut query, is_sent): (StatusQuery, bool)| {
+        let mut records = list_records(&sent, &mut query, None);
+        records.extend(if is_sent {
+            Vec::new()
+        } else {
+            list_records(&received, &mut query, Some(bank))
+        });
         query.create_report(
             &records,
             QueryContext { genesis: &genesis, directory: &directory, bank },
@@ -62,16 +67,28 @@ pub(super) async fn answer_queries<B: Backend>(
     Ok((reports, receipts))
 }
 
-fn create_lookup<'a>(queries: impl Iterator<Item = &'a StatusQuery> + Clone) -> PaymentLookup {
+fn create_lookup<'a>(
+    queries: impl Iterator<Item = &'a StatusQuery> + Clone,
+    receiver: Option<BankId>,
+) -> PaymentLookup {
     let ids = BTreeSet::from_iter(queries.clone().flat_map(StatusQuery::list_transfer_ids));
-    let keys = queries.flat_map(StatusQuery::list_keys).map(|key| (key, SIMILAR_RECORD_COUNT));
+    let keys = queries.flat_map(|it| it.list_keys(receiver)).map(|key| (key, SIMILAR_RECORD_COUNT));
     PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect(), ..PaymentLookup::default() }
 }
 
-fn list_records<'a>(records: &'a PaymentRecords, query: &StatusQuery) -> Vec<&'a TransferRecord> {
+/// Returns the records of `query`, and marks it if the lookup may have omitted some.
+fn list_records<'a>(
+    records: &'a PaymentRecords,
+    query: &mut StatusQuery,
+    receiver: Option<BankId>,
+) -> Vec<&'a TransferRecord> {
+    let similar = query.get_similarity_key().map(|key| records.get_by_key(key));
+    if similar.is_some_and(|similar| similar.len() >= SIMILAR_RECORD_COUNT) {
+        query.mark_search_truncated();
+    }
     let mut found: Vec<_> =
         query.list_transfer_ids().flat_map(|id| records.get_by_id(id)).collect();
-    found.extend(query.list_keys().flat_map(|key| records.get_by_key(key)));
+    found.extend(query.list_keys(receiver).flat_map(|key| records.get_by_key(key)));
     found.sort_by_key(|record| record.position);
     found.dedup_by_key(|record| record.position);
     found

@@ -1,0 +1,56 @@
+//! A status query neither denies nor rejects a payment that may be paid.
+
+use crate::chain::Chain;
+use crate::resends::{create_latest_ledger, format_flagged_message, format_payment, list_ledgers};
+use crate::support::{Ledger, format_message};
+
+fn format_query(end_to_end_id: &str) -> String {
+    format!(
+        "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId>\
+         </OrgnlGrpInf><OrgnlEndToEndId>{end_to_end_id}</OrgnlEndToEndId>"
+    )
+}
+
+#[test]
+fn a_rejected_copy_does_not_answer_for_its_original() {
+    for end_to_end_id in ["E", "NOTPROVIDED"] {
+        let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+        let [original, copy] = ["UETR=1", ""]
+            .map(|ids| [format_payment(&format!("EndToEndId={end_to_end_id} {ids}"))]);
+        chain.submit_message(&ledger, &format_message(&original));
+        let copy = format_flagged_message(&copy).replace("M-2", "M-1");
+        assert_eq!(chain.submit_message(&ledger, &copy), "RJCT AM05");
+        assert_eq!(chain.answer_query(&format_query(end_to_end_id)), "PDNG NARR");
+    }
+}
+
+fn query_after_invalid_payments(ledger: &Ledger, invalid_count: usize) -> String {
+    let (mut chain, valid) = (Chain::default(), format_payment("EndToEndId=NOTPROVIDED"));
+    let payments = [vec![valid.replace("12.50", "0"); invalid_count], vec![valid]].concat();
+    chain.submit_message(ledger, &format_message(&payments));
+    chain.answer_query(&format_query("NOTPROVIDED"))
+}
+
+#[test]
+fn a_payment_is_found_after_unrecorded_ones() {
+    for ledger in list_ledgers() {
+        assert_eq!(query_after_invalid_payments(&ledger, 200), "PDNG NARR");
+    }
+    assert_eq!(query_after_invalid_payments(&create_latest_ledger(), 1000), "PDNG NARR");
+}
+
+/// A known issue: such a record has no digest of `MsgId`, and only 256 ids are looked up.
+#[test]
+#[should_panic(expected = "a paid payment is denied")]
+fn a_version_2_payment_is_found_after_any_number_of_unrecorded_ones() {
+    let status = query_after_invalid_payments(&Ledger::new(), 256);
+    assert_ne!(status, "PDNG AG09", "a paid payment is denied");
+}
+
+#[test]
+fn a_placeholder_does_not_complete_a_query() {
+    let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E TxId=NOTPROVIDED"));
+    chain.submit_message(&create_latest_ledger(), &format_message(&[payment]));
+    let query = "<OrgnlEndToEndId>E</OrgnlEndToEndId><OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
+    assert_eq!(chain.answer_query(query), "PDNG NARR");
+}

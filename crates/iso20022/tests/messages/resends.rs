@@ -1,0 +1,223 @@
+//! `ACSC` means paid once and `RJCT` never paid, however a message is edited or overtaken.
+
+use zledger_types::ProtocolVersion;
+
+use crate::chain::Chain;
+use crate::support::{
+    Ledger, UETR, edit_message, format_account, format_agent, format_message, format_transaction,
+};
+
+/// Returns a transaction with `ids`, which has words such as `TxId=T-1`. A UETR is a number.
+pub fn format_payment(ids: &str) -> String {
+    let format_id = |word: &str| match word.split_once('=').unwrap() {
+        ("UETR", number) => format!("<UETR>{number:0>8}{}</UETR>", &UETR[8..]),
+        (name, value) => format!("<{name}>{value}</{name}>"),
+    };
+    let (ids, transaction) =
+        (String::from_iter(ids.split_whitespace().map(format_id)), format_transaction());
+    format!("<CdtTrfTxInf><PmtId>{ids}{}", &transaction[transaction.find("</PmtId>").unwrap()..])
+}
+
+/// Returns a flagged message whose `MsgId` is not that of [`format_message`].
+pub fn format_flagged_message(transactions: &[String]) -> String {
+    let message = format_message(transactions).replace("M-1", "M-2");
+    message.replace("</GrpHdr>", "<PssblDplct>1</PssblDplct></GrpHdr>")
+}
+
+pub fn create_latest_ledger() -> Ledger {
+    Ledger { version: ProtocolVersion::LATEST, ..Ledger::new() }
+}
+
+pub fn list_ledgers() -> impl Iterator<Item = Ledger> {
+    ProtocolVersion::list_supported().map(|version| Ledger { version, ..Ledger::new() })
+}
+
+#[test]
+fn an_overtaken_batch_is_paid_once_and_blocks_no_other_batch() {
+    for (end_to_end_id, later_ids) in [("NOTPROVIDED", ""), ("WAGES", "UETR=a#")] {
+        let format_batch = |ids: &str, name: &str| {
+            let payment = format_payment(&format!("EndToEndId={end_to_end_id} {ids}"));
+            let format_item = |index| {
+                let payment = payment.replace("Erika", &format!("{name} {index}"));
+                payment.replace("0#", &format!("{index}")).replace("0a#", &format!("a{index}"))
+            };
+            Vec::from_iter((10..40).map(format_item))
+        };
+        let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+        chain.submit_message(&ledger, &format_flagged_message(&format_batch("UETR=#", "Erika")));
+        let statuses = chain.submit_message(&ledger, &format_message(&format_batch("", "Erika")));
+        assert_eq!(statuses, ["RJCT AM05"; 30].join(", "));
+        chain.submit_message(
+            &ledger,
+            &format_message(&format_batch(later_ids, "Max")).replace("M-1", "M-3"),
+        );
+        assert_eq!(chain.count_settled(), 60);
+    }
+}
+
+#[test]
+fn a_payment_with_too_many_candidates_is_not_paid() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let format_dated = |ids: &str, day: u8| {
+        let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt><ChrgBr>");
+        [format_payment(&format!("EndToEndId=RENT {ids}")).replace("<ChrgBr>", &date)]
+    };
+    let resends = Vec::from_iter((0..20).map(|index| {
+        let [resend] = format_dated(&format!("UETR={index}"), if index == 0 { 2 } else { 1 });
+        resend.replace("Erika", &index.to_string())
+    }));
+    chain.submit_message(&ledger, &format_flagged_message(&resends));
+    assert_eq!(chain.count_settled(), 20);
+    assert_eq!(chain.submit_message(&ledger, &format_message(&format_dated("", 2))), "PDNG NARR");
+}
+
+#[test]
+fn an_original_is_not_paid_after_a_resend_that_replaced_its_id() {
+    for shared_ids in ["EndToEndId=E", "EndToEndId=NOTPROVIDED InstrId=I"] {
+        for name in ["UETR", "TxId"] {
+            let [original, resend] =
+                [1, 2].map(|it| [format_payment(&format!("{shared_ids} {name}={it}"))]);
+            let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+            let messages = [format_flagged_message(&resend), format_message(&original)];
+            let statuses = messages.map(|it| chain.submit_message(&ledger, &it));
+            assert_eq!(statuses, ["ACSC", "PDNG NARR"], "{shared_ids} {name}");
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_shares_only_the_instruction_id_of_a_flagged_one_settles() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let flagged = format_payment("InstrId=1 EndToEndId=NOTPROVIDED UETR=1");
+    chain.submit_message(&ledger, &format_flagged_message(&[flagged]));
+    for ids in ["InstrId=1 EndToEndId=E TxId=T", "InstrId=1 EndToEndId=NOTPROVIDED"] {
+        let message = format_message(&[format_payment(ids).replace("Erika", "Max")]);
+        assert_eq!(chain.submit_message(&ledger, &message), "ACSC", "{ids}");
+    }
+}
+
+#[test]
+fn two_copies_in_one_message_are_paid_once() {
+    let copies = ["EndToEndId=E TxId=T", "EndToEndId=E TxId=T UETR=1"].map(format_payment);
+    let reversed = [copies[1].clone(), copies[0].clone()];
+    for ledger in list_ledgers() {
+        for (order, is_recorded) in [(&copies, false), (&copies, true), (&reversed, true)] {
+            let mut chain = Chain::default();
+            if is_recorded {
+                chain.submit_message(&ledger, &format_message(&order[..1]));
+            }
+            assert_eq!(chain.submit_message(&ledger, &format_message(order)), "ACSC, RJCT AM05");
+        }
+    }
+}
+
+#[test]
+fn an_edited_payment_at_another_index_is_not_paid_again() {
+    for ledger in list_ledgers() {
+        for (ids, addition) in [
+            ("EndToEndId=E", "<IntrBkSttlmDt>2026-03-01</IntrBkSttlmDt><ChrgBr>"),
+            ("EndToEndId=E InstrId=I", "<Purp><Cd>RENT</Cd></Purp><ChrgBr>"),
+        ] {
+            let (mut chain, payment) = (Chain::default(), format_payment(ids));
+            let resend = format_message(&[payment.replace("<ChrgBr>", addition)]);
+            let original = format_message(&[payment.replace("12.50", "0"), payment]);
+            chain.submit_message(&ledger, &original);
+            assert_eq!(chain.submit_message(&ledger, &resend), "PDNG NARR", "{ids}");
+        }
+    }
+}
+
+#[test]
+fn a_received_payment_at_another_index_is_not_paid_again() {
+    for ledger in list_ledgers() {
+        let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
+        let remote = payment.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+        let original = format_message(&[remote.replace("12.50", "0"), remote]);
+        assert_eq!(chain.submit_message(&ledger, &original), "RJCT AM01, ACSC");
+        assert_eq!(chain.submit_message(&ledger, &format_message(&[payment])), "PDNG NARR");
+    }
+}
+
+#[test]
+fn equal_payments_never_get_each_other_s_status() {
+    for ledger in list_ledgers() {
+        for ids in ["EndToEndId=E InstrId=I-#", "EndToEndId=E"] {
+            let format_item = |index: u8| format_payment(&ids.replace('#', &index.to_string()));
+            let payments = Vec::from_iter((0..12).map(format_item));
+            let mut chain = Chain { max_settled_count: Some(10), ..Chain::default() };
+            chain.submit_message(&ledger, &format_message(&payments));
+            let is_identified = ids.contains('#') && ledger.version > ProtocolVersion::V1;
+            let expected = [if is_identified { "RJCT AM04" } else { "PDNG NARR" }; 2].join(", ");
+            let subset = format_message(&payments[10..]);
+            assert_eq!(chain.submit_message(&ledger, &subset), expected, "{ids}");
+            let statuses = chain.submit_message(&ledger, &subset.replace(">I-", ">J-"));
+            assert_eq!(statuses, "PDNG NARR, PDNG NARR", "{ids}");
+        }
+    }
+}
+
+#[test]
+fn a_payment_that_is_rejected_for_its_index_stays_rejected() {
+    for ledger in list_ledgers() {
+        let first = format_payment("EndToEndId=E InstrId=1");
+        let second = format_payment("EndToEndId=E InstrId=2").replace("12.50", "7");
+        let (mut chain, both) = (Chain::default(), [first, second]);
+        let statuses = [&both[..1], &both[1..], &both, &both[1..]]
+            .map(|it| chain.submit_message(&ledger, &format_message(it)));
+        assert_eq!(statuses, ["ACSC", "RJCT AM05", "ACSC, RJCT AM05", "RJCT AM05"]);
+    }
+}
+
+#[test]
+fn a_resend_may_have_the_elements_of_any_schema_version() {
+    let format_version = |version: u8| {
+        let select =
+            |first: u8, old: &str, new: &str| if version < first { old } else { new }.to_owned();
+        let amount = "<TaxAmt><Amt Ccy='EUR'>1</Amt></TaxAmt>";
+        let additions = [
+            format_agent(&select(7, "PrvsInstgAgt", "PrvsInstgAgt1"), "ZZZZGB2L"),
+            "<RmtInf><Strd><RfrdDocAmt>".to_owned(),
+            select(3, "<TaxAmt Ccy='EUR'>1.0</TaxAmt>", amount),
+            "</RfrdDocAmt></Strd></RmtInf><RltdRmtInf><RmtId>R</RmtId>".to_owned(),
+            select(
+                5,
+                "<RmtLctnMtd>POST</RmtLctnMtd>",
+                "<RmtLctnDtls><Mtd>POST</Mtd></RmtLctnDtls>",
+            ),
+            "</RltdRmtInf><Dbtr><PstlAdr><AdrTp>".to_owned(),
+            select(8, "BIZZ", "<Cd>BIZZ</Cd>") + "</AdrTp></PstlAdr>",
+        ];
+        edit_message(&[("<Dbtr>", &additions.concat())])
+            .replace("BICFI", &select(3, "BIC", "BICFI"))
+    };
+    for original_version in 2..=8 {
+        let mut chain = Chain::default();
+        for version in [original_version].into_iter().chain(2..=8) {
+            let status = chain.submit_message(&Ledger::new(), &format_version(version));
+            assert_eq!(status, "ACSC", "{original_version} as {version}");
+            let other = format_version(version).replace("POST", "FAXI");
+            assert_eq!(chain.submit_message(&Ledger::new(), &other), "RJCT AM05");
+        }
+    }
+}
+
+#[test]
+fn a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release() {
+    let mut chain = Chain { has_earlier_leader: true, ..Chain::default() };
+    let original = format_message(&[format_payment("EndToEndId=E TxId=T UETR=1")]);
+    let resend = format_flagged_message(&[format_payment("EndToEndId=E TxId=T")]);
+    let statuses = [&resend, &original, &resend].map(|it| chain.submit_message(&Ledger::new(), it));
+    assert_eq!(statuses, ["PDNG NARR", "ACSC", "RJCT AM05"]);
+}
+
+/// A known issue: to prevent it, every payment with a `TxId` would have to wait for the upgrade.
+#[test]
+#[should_panic(expected = "both copies are paid")]
+fn concurrent_unflagged_copies_are_paid_once_under_a_leader_of_an_earlier_release() {
+    let statuses = ["EndToEndId=E TxId=T UETR=1", "EndToEndId=E TxId=T"].map(|ids| {
+        // Each lookup precedes both submissions, and the leader checks no precondition.
+        let mut chain = Chain { has_earlier_leader: true, ..Chain::default() };
+        chain.submit_message(&Ledger::new(), &format_message(&[format_payment(ids)]))
+    });
+    assert_ne!(statuses, ["ACSC"; 2], "both copies are paid");
+}
