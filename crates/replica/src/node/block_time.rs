@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, TimeSource,
+    CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, TimeBounds, TimeSource,
+    get_unix_ms,
 };
 
 use super::batcher::RoundTime;
@@ -14,6 +15,10 @@ use crate::Ports;
 
 /// How long transfers wait for the voters' samples before they are ordered at a paused time.
 const SAMPLING_TIMEOUT_US: u64 = 1_000_000;
+/// How long transfers wait for the other regions before they are ordered at a late time.
+const RESTART_TIMEOUT_MS: u64 = 2000;
+/// They keep waiting if that time is more than this behind the clocks.
+const MAX_RESTART_LAG_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct ClockState {
@@ -22,6 +27,8 @@ pub(super) struct ClockState {
     unsampled_since_us: Option<u64>,
     /// Since when, under the current leader, the other regions could have confirmed the clocks.
     pub confirmation_start_us: Option<u64>,
+    /// The ledger's Unix time at `confirmation_start_us`.
+    initial_ledger_ms: u64,
 }
 
 impl Node {
@@ -79,16 +86,22 @@ impl Node {
     /// are on their way.
     pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
         let is_waiting = self.poll_confirmation(now);
-        let status = self.context.clock.lock().estimate_time(now);
+        let mut status = self.context.clock.lock().estimate_time(now);
         let can_order = match status.source {
             TimeSource::None => status.skew_ms.is_some() || self.has_sampling_timed_out(now),
             TimeSource::Minority => true,
-            TimeSource::Majority | TimeSource::OtherRegions => !is_waiting,
+            TimeSource::Majority | TimeSource::OtherRegions if is_waiting => {
+                let earliest_ms = self.choose_restart_time_ms(status.unix_ms, now)?;
+                status.bounds = Some(TimeBounds { earliest_ms, ..TimeBounds::UNKNOWN });
+                true
+            }
+            TimeSource::Majority | TimeSource::OtherRegions => true,
         };
         let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
         let unix_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
         // A reset to a time in the past would reopen statements that closed correctly.
-        let is_behind = unix_ms < status.unix_ms
+        let is_behind = is_waiting
+            || unix_ms < status.unix_ms
             || status.region_skew_ms.is_some_and(|it| it < -(CLOCK_TOLERANCE_MS as i64));
         let epoch = match is_behind {
             true => executed.epoch,
@@ -102,6 +115,16 @@ impl Node {
                 time.max(executed).unix_ms,
             ),
         })
+    }
+
+    /// Returns a time that has surely passed, while nothing confirms the clocks' `unix_ms`. Returns
+    /// `None` if transfers should wait for a better one.
+    fn choose_restart_time_ms(&self, unix_ms: u64, now: Now) -> Option<u64> {
+        let waited_ms = now.monotonic_us.saturating_sub(self.clock.confirmation_start_us?) / 1000;
+        let passed_ms = unix_ms.min(self.clock.initial_ledger_ms + waited_ms);
+        let max_lag_ms =
+            if waited_ms < RESTART_TIMEOUT_MS { CLOCK_TOLERANCE_MS } else { MAX_RESTART_LAG_MS };
+        (unix_ms - passed_ms <= max_lag_ms).then_some(passed_ms)
     }
 
     fn has_sampling_timed_out(&mut self, now: Now) -> bool {
@@ -121,6 +144,10 @@ impl Node {
             return false;
         }
         let Some(timeout_us) = self.get_confirmation_timeout_us() else { return true };
+        if self.clock.confirmation_start_us.is_none() {
+            self.clock.initial_ledger_ms =
+                get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        }
         let start_us = *self.clock.confirmation_start_us.get_or_insert(now.monotonic_us);
         let is_waiting = now.monotonic_us < start_us + timeout_us;
         if !is_waiting {
