@@ -13,7 +13,7 @@ stopped the region for good, and a member that restarted followed them and was q
    key, where the removed ones are a majority of a set. Refusing fewer too would keep a rolled-back region
    from electing a leader, and so from recording its alarm.
 3. Nothing told the removed hosts, which kept answering clients. A member that refuses one, and any replica
-   of another region, now answers with the member sets. The replica then serves no read or write.
+   of another region, now answers with the member sets. A replica of such a majority then serves no client.
 
 **Tests.** `members::removed_replicas_alone_raise_no_alarm` in `geo`,
 `members::tests::removed_majority_is_refused_before_its_removal_is_executed` in `server`, and

@@ -19,9 +19,10 @@ the last two effects.
 In `geo`: `members::checkpoints_advance_while_any_region_certifies_no_head`.
 
 **What remains.** If a host is destroyed with its key just after a removal is recorded, and the new set has
-no majority without it, cross-region transfers stay held. The old voters have signed the set by then, so
-another successor is a fork to every verifier. A further phase before the signatures would only move that
-point by a round trip: the same loss just after it leaves a set of two with one key.
+no majority without it, cross-region transfers stay held. The old voters have signed the set by then. A
+withdrawal would need a new execution rule, and whoever kept those signatures could prove a fork against
+the next set. It was not built, because it closes only the few round trips before the endorsement: the same
+loss just after it leaves a set of two with one key, which nothing can repair.
 `lost_voter_can_be_removed_while_the_pending_set_needs_it` is expected to fail.
 
 **Cost.** Two more local round trips per step.
