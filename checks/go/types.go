@@ -63,12 +63,23 @@ type event struct {
 		FirstSequence uint64
 		Count         uint32
 	}
-	Refund *struct {
-		Sequence uint64
-		Transfer transfer
-		Reason   reason
-	}
+	Refund  *refund
 	Control *control
+}
+
+const channelStopped reason = 15
+
+type refund struct {
+	Sequence uint64
+	Transfer transfer
+	Reason   reason
+}
+
+func (value refund) getVersion() byte {
+	if value.Reason == channelStopped {
+		return 3
+	}
+	return formatVersion
 }
 
 type request struct {
@@ -276,6 +287,7 @@ type control struct {
 	}
 	SetGlobalBase   *struct{ Number, Term uint64 }
 	RecordMemberSet *endorsedMemberSet
+	RecordFinalHead *certifiedHead `version:"3"`
 }
 
 type globalEntry struct {
@@ -509,7 +521,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= 14 }
+func (r reason) isInRange() bool    { return r <= channelStopped }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }

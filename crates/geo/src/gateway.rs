@@ -10,6 +10,7 @@ use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
 use zledger_types::{Cut, Genesis, Lane, LinkSettings, Now, RegionId, RegionView, Signer};
 
+use crate::closure::ChannelClosure;
 use crate::global::GlobalMember;
 use crate::heads::{HeadAcceptance, HeadReceiver};
 use crate::members::MemberExchange;
@@ -53,6 +54,7 @@ pub struct Gateway<S: GatewayStore> {
     acceptance: HeadAcceptance,
     members: MemberExchange,
     rollback: RollbackDetector,
+    closure: ChannelClosure,
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
@@ -89,6 +91,7 @@ impl<S: GatewayStore> Gateway<S> {
             members: MemberExchange::new(genesis.clone(), region),
             acceptance: HeadAcceptance::default(),
             rollback: RollbackDetector::default(),
+            closure: ChannelClosure::new(genesis.clone()),
             router: Router::new(genesis.clone(), signer),
             genesis,
             outputs: Outputs::default(),
@@ -161,8 +164,8 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm, an admission and the
-    /// member sets that verify those.
+    /// and so is every message of a stopped region, other than an alarm, an admission, the
+    /// closure of its channels and the member sets that verify those.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };
@@ -175,6 +178,8 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::MemberSet(endorsed)) => {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
+            Ok(Message::DecisionQuery(transfer)) => self.closure.handle_query(from, transfer),
+            Ok(Message::FinalDecisions(answer)) => self.closure.handle_answer(from, answer),
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
@@ -189,6 +194,9 @@ impl<S: GatewayStore> Gateway<S> {
                 if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
                     peer.handle_proven_head(&certified);
                 }
+            }
+            Ok(Message::KnownHead(certified)) if certified.head.region != self.region => {
+                self.heads.handle_disputed_head(&self.view, &certified);
             }
             Ok(Message::KnownHead(certified)) => {
                 if self.heads.verify_own_head(&certified) {
@@ -248,7 +256,8 @@ impl<S: GatewayStore> Gateway<S> {
             let is_verified = heads.is_session_verified(id);
             router.set_verified(id, is_verified);
             if peer.has_session()
-                && let Some(certified) = heads.poll_known_head(now, id)
+                && let Some(certified) =
+                    heads.poll_known_head(now, id).or_else(|| heads.take_disputed_head(id))
             {
                 outputs.send(id, Lane::Control, &Message::KnownHead(certified));
             }
@@ -264,6 +273,7 @@ impl<S: GatewayStore> Gateway<S> {
         heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
         heads.poll_records(now, outputs);
         heads.alarms.poll_output(now, &router.signer, outputs);
+        self.closure.poll_output(now, view, cut, store, &router.signer, outputs)?;
         Ok(outputs.take_all())
     }
 

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof,
-    ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
+    ProtocolVersion, RegionId, ReplicaSignature, Stream, Transfer, Tree,
 };
 
+use crate::closure::FinalDecisions;
 use crate::members::MemberCursor;
 use crate::rollback::RollbackAdmission;
 
@@ -46,10 +47,15 @@ pub(crate) enum Message {
     MemberCursors(Vec<MemberCursor>),
     /// A member set of any region.
     MemberSet(Arc<EndorsedMemberSet>),
-    /// The highest head of the recipient that the sender knows.
+    /// The highest head of the recipient that the sender knows, or a third region's head whose
+    /// channel totals contradict the recipient's.
     KnownHead(Arc<CertifiedHead>),
     /// The admission of any region.
     RollbackAdmission(RollbackAdmission),
+    /// The sender's oldest open hold on a stopped channel.
+    DecisionQuery(Transfer),
+    /// The answer to it.
+    FinalDecisions(Box<FinalDecisions>),
 }
 
 impl Format for Message {
@@ -68,6 +74,7 @@ impl Format for Message {
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
+            Self::DecisionQuery(_) | Self::FinalDecisions(_) => ProtocolVersion::V3,
         }
     }
 }

@@ -4,7 +4,9 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
+use zledger_types::{
+    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, Stream, Transfer, Tree,
+};
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
@@ -29,4 +31,10 @@ pub trait GatewayStore: Clone {
 
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
+
+    /// Proves the decision on the transfer with the key and source of `first`, against the header
+    /// tree of `height`. The proof continues with the adjacent decisions on that source's holds,
+    /// up to the size of a parcel. Returns `None` if that decision is not found.
+    fn prove_decisions(&self, first: &Transfer, height: u64)
+    -> io::Result<Option<EventRangeProof>>;
 }

@@ -247,6 +247,7 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::BankNotFound => api::Reason::BankNotFound,
         Reason::IdentifierInUse => api::Reason::IdentifierInUse,
         Reason::HomeRegionMismatch => api::Reason::HomeRegionMismatch,
+        Reason::ChannelStopped => api::Reason::ChannelStopped,
         Reason::InvalidCommand => api::Reason::InvalidCommand,
         Reason::CredentialRevoked => api::Reason::CredentialRevoked,
         Reason::SelfRevocation => api::Reason::SelfRevocation,

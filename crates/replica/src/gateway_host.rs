@@ -15,13 +15,14 @@ use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Checkpoint, Cut, Hash, Head, Lane, Now, PrefixProof, ProtocolVersion, RegionId, RegionView,
-    Stream, Tree,
+    Checkpoint, Cut, EventRangeProof, Hash, Head, Lane, Now, PrefixProof, ProtocolVersion,
+    RegionId, RegionView, Stream, Transfer, Tree,
 };
 
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SealMessage};
 use crate::context::Context;
+use crate::history::HistoryReader;
 use crate::node::clock::{ClockMessage, RegionSampler};
 use crate::node::{HeadVerdict, Leadership};
 use crate::restore::find_restore_height;
@@ -114,6 +115,14 @@ impl GatewayStore for HistoryStore {
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
         self.0.history.read_checkpoint(number)
+    }
+
+    fn prove_decisions(
+        &self,
+        first: &Transfer,
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        HistoryReader::new(&self.0.history).prove_decisions(first, height)
     }
 }
 

@@ -171,6 +171,37 @@ impl Channel {
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
+        self.view.delivered_outcome_parcels += 1;
+        self.resolve_holds(parcel, books, outbox)
+    }
+
+    /// Like [`Self::deliver_outcomes`], for a stopped channel whose destination has decided
+    /// `final_count` holds. `parcel` has only decided holds, or refunds only undecided ones.
+    pub fn deliver_final_outcomes(
+        &mut self,
+        parcel: &OutcomeParcel,
+        final_count: u64,
+        books: &mut Books,
+        outbox: &impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let is_next = parcel.first_sequence == self.view.resolved_count
+            && parcel.get_end() <= self.open_holds.first_sequence
+            && parcel.is_valid()
+            && match parcel.first_sequence < final_count {
+                true => parcel.get_end() <= final_count,
+                false => {
+                    *parcel == OutcomeParcel::refuse_undecided(parcel.first_sequence, parcel.count)
+                }
+            };
+        if is_next { self.resolve_holds(parcel, books, outbox) } else { Ok(CommandResult::Ignored) }
+    }
+
+    fn resolve_holds(
+        &mut self,
+        parcel: &OutcomeParcel,
+        books: &mut Books,
+        outbox: &impl Outbox,
+    ) -> io::Result<CommandResult> {
         let mut refunded = Vec::with_capacity(parcel.refusals.len());
         let mut payers = Vec::new().into_iter();
         for offset in 0..parcel.count {
@@ -209,13 +240,13 @@ impl Channel {
         self.view.oldest_held_time_ms =
             (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
         self.view.refunded_count += refunded.len() as u64;
-        self.view.delivered_outcome_parcels += 1;
         Ok(CommandResult::Resolved(refunded))
     }
 
-    /// Closes the open parcels, so that the trees cover everything that may be sent.
-    pub fn seal(&mut self, version: ProtocolVersion, outbox: &mut impl Outbox) -> io::Result<()> {
-        let send_limit = self.view.link.get_send_limit().filter(|_| version >= ProtocolVersion::V2);
+    /// Closes the open parcels, so that the trees cover everything that may be sent. With
+    /// `keeps_unsendable`, holds that are all beyond the link's send limit stay open.
+    pub fn seal(&mut self, keeps_unsendable: bool, outbox: &mut impl Outbox) -> io::Result<()> {
+        let send_limit = self.view.link.get_send_limit().filter(|_| keeps_unsendable);
         let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
         if can_be_sent && !self.open_holds.transfers.is_empty() {
             self.close_holds(outbox)?;

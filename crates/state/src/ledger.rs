@@ -9,8 +9,8 @@ use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
-    Request, Transfer,
+    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, ProtocolVersion, Reason,
+    RegionId, RegionView, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -243,6 +243,19 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (books, relations) = (&mut self.books, &mut self.relations);
         let result = match command {
+            Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+                if relations.is_channel_final(*peer) =>
+            {
+                None
+            }
+            Command::DeliverFinalOutcomes(certified, parcel) => {
+                let peer = certified.head.region;
+                let final_count = certified.head.find_final_count(relations.region);
+                let final_count = final_count.filter(|_| relations.is_channel_final(peer));
+                (relations.get_channel(peer).zip(final_count)).map(|(channel, count)| {
+                    channel.deliver_final_outcomes(parcel, count, books, outbox)
+                })
+            }
             Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer)).map(|channel| {
                 channel.deliver_holds(parcel, self.chain.get_unix_ms(), books, outbox)
             }),
@@ -256,7 +269,11 @@ impl Ledger {
 
     fn seal(&mut self, outbox: &mut impl Outbox) -> io::Result<Seal> {
         let version = self.relations.administration.protocol_version;
-        self.relations.channels.iter_mut().try_for_each(|channel| channel.seal(version, outbox))?;
+        for peer in self.genesis.region_ids() {
+            let keeps_unsendable =
+                version >= ProtocolVersion::V2 && !self.relations.is_channel_final(peer);
+            self.relations.channels[peer.index()].seal(keeps_unsendable, outbox)?;
+        }
         let (height, accounts) = (self.height(), self.books.accounts.seal());
         let previous_height = std::mem::replace(&mut self.chain.sealed_height, height);
         if !accounts.is_empty() {

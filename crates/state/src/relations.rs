@@ -7,7 +7,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Membership, RegionId,
+    Membership, ProtocolVersion, RegionId,
 };
 
 use crate::channel::Channel;
@@ -45,6 +45,16 @@ impl Relations {
         self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
+    /// Returns whether only a final head can end the holds for `peer`, and none of its holds is
+    /// decided any more. Before version 3, deliveries continue after an alarm about this region.
+    pub fn is_channel_final(&self, peer: RegionId) -> bool {
+        let has_alarm = |region: RegionId| {
+            self.channels.get(region.index()).is_some_and(|it| it.view.alarm.is_some())
+        };
+        self.administration.protocol_version >= ProtocolVersion::V3
+            && (has_alarm(peer) || has_alarm(self.region))
+    }
+
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
     /// `None`, and changes nothing, if it names no peer region or a global entry that is not
     /// stored. A panic would stop every replica at this block, also after each restart.
@@ -74,6 +84,7 @@ impl Relations {
             Control::RecordMemberSet(endorsed) => {
                 Arc::make_mut(&mut self.membership).record_set(endorsed)?
             }
+            Control::RecordFinalHead(_) => return None,
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());

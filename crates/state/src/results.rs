@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{MemoryTree, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, Command, Event, HoldParcel, Outcome, OutcomeParcel, Refusal, RegionId, Transfer,
+    Block, Command, Control, Event, HoldParcel, Outcome, OutcomeParcel, Refusal, RegionId, Transfer,
 };
 
 /// What execution adds to a [`Block`].
@@ -94,6 +94,10 @@ fn visit_command_events<'a>(
         }
         (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
             visit_resolutions(*peer, parcel, refunded, visit);
+        }
+        (Command::DeliverFinalOutcomes(certified, parcel), CommandResult::Resolved(refunded)) => {
+            visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
+            visit_resolutions(certified.head.region, parcel, refunded, visit);
         }
         (Command::Control(control), CommandResult::Applied) => {
             visit(Event::Control(Cow::Borrowed(control)));

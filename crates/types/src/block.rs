@@ -44,6 +44,9 @@ pub enum Command {
     DeliverOutcomes(RegionId, OutcomeParcel),
     /// Changes state other than balances.
     Control(Control),
+    /// Releases or refunds the next holds of a stopped channel, by the destination's
+    /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream.
+    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeParcel),
 }
 
 impl Command {
@@ -53,6 +56,7 @@ impl Command {
             Self::DeliverHolds(_, parcel) => parcel.get_version(),
             Self::DeliverOutcomes(_, parcel) => parcel.get_version(),
             Self::Control(control) => control.get_version(),
+            Self::DeliverFinalOutcomes(..) => ProtocolVersion::V3,
         }
     }
 
@@ -60,7 +64,9 @@ impl Command {
     pub fn get_weight(&self) -> usize {
         match self {
             Self::DeliverHolds(_, parcel) => parcel.transfers.len(),
-            Self::DeliverOutcomes(_, parcel) => parcel.count as usize,
+            Self::DeliverOutcomes(_, parcel) | Self::DeliverFinalOutcomes(_, parcel) => {
+                parcel.count as usize
+            }
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
         }
@@ -105,6 +111,8 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
+    /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it is ignored.
+    RecordFinalHead(Arc<CertifiedHead>),
 }
 
 impl Control {
@@ -120,6 +128,7 @@ impl Control {
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
+            Self::RecordFinalHead(_) => ProtocolVersion::V3,
         }
     }
 }

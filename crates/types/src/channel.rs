@@ -120,6 +120,12 @@ pub struct OutcomeParcel {
 }
 
 impl OutcomeParcel {
+    /// Returns the outcomes of `count` holds that a stopped channel never delivered.
+    pub fn refuse_undecided(first_sequence: u64, count: u32) -> Self {
+        let refusals = (0..count).map(|offset| Refusal { offset, reason: Reason::ChannelStopped });
+        Self { first_sequence, count, refusals: refusals.collect() }
+    }
+
     /// Returns the sequence number after that of the last hold.
     pub fn get_end(&self) -> u64 {
         self.first_sequence.saturating_add(self.count.into())

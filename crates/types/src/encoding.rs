@@ -50,6 +50,7 @@ pub enum Tag {
     BlockPage = 38,
     CheckpointPage = 39,
     ReplayState = 40,
+    FinalHead = 42,
     MemberSet = 70,
     EndorsedMemberSet = 71,
     Applicant = 72,

@@ -54,8 +54,9 @@ impl Format for Event<'_> {
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
-                transfer.get_version()
+            Self::Decision { transfer, .. } => transfer.get_version(),
+            Self::Refund { transfer, reason, .. } => {
+                transfer.get_version().max(reason.get_version())
             }
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),

@@ -22,6 +22,9 @@ pub struct Channel {
     pub is_stopped: bool,
     /// While the link is autonomous, the number of holds that it may send.
     pub send_limit: Option<u64>,
+    /// The `decided_count` of the peer's final head, if the current block has recorded one.
+    #[serde(skip)]
+    pub final_count: Option<u64>,
     flows: BTreeMap<Currency, Flows>,
     anchor: Anchor,
     hold_tree: Frontier,
@@ -80,7 +83,8 @@ impl Channel {
         refusal: Option<Reason>,
         spill: &mut ChannelSpill,
     ) -> Result<(), Fault> {
-        self.check_delivery("decision", sequence, self.decided_count, self.anchor.sent_count)?;
+        let is_covered = self.is_anchored(sequence, self.anchor.sent_count);
+        check_delivery("decision", sequence, self.decided_count, is_covered)?;
         let flows = self.flows.entry(transfer.currency).or_default();
         refusal.map_or(&mut flows.credited, |_| &mut flows.refused).record(transfer.amount);
         self.open_decisions.push((transfer.clone(), refusal));
@@ -98,7 +102,13 @@ impl Channel {
         refusal: Option<Reason>,
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
-        self.check_delivery("ending", sequence, self.resolved_count, self.anchor.decided_count)?;
+        let is_covered =
+            self.final_count.is_some() || self.is_anchored(sequence, self.anchor.decided_count);
+        check_delivery("ending", sequence, self.resolved_count, is_covered)?;
+        let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
+        require_rule(is_undecided == (refusal == Some(Reason::ChannelStopped)), || {
+            format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
+        })?;
         if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
             self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
         }
@@ -139,20 +149,8 @@ impl Channel {
         }
     }
 
-    /// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
-    fn check_delivery(
-        &self,
-        step: &str,
-        sequence: u64,
-        cursor: u64,
-        limit: u64,
-    ) -> Result<(), Fault> {
-        require_rule(sequence == cursor, || {
-            format!("the {step} is for hold {sequence}; expected {cursor}")
-        })?;
-        require_rule(sequence < limit && !self.is_stopped, || {
-            format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
-        })
+    fn is_anchored(&self, sequence: u64, anchor_count: u64) -> bool {
+        sequence < anchor_count && !self.is_stopped
     }
 
     fn close_holds(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
@@ -173,4 +171,14 @@ impl Channel {
         self.open_decisions.clear();
         Ok(())
     }
+}
+
+/// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
+fn check_delivery(step: &str, sequence: u64, cursor: u64, is_covered: bool) -> Result<(), Fault> {
+    require_rule(sequence == cursor, || {
+        format!("the {step} is for hold {sequence}; expected {cursor}")
+    })?;
+    require_rule(is_covered, || {
+        format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
+    })
 }

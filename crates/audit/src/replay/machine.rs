@@ -78,6 +78,7 @@ impl Machine {
                 fault => fault,
             })?;
         }
+        self.channels.iter_mut().for_each(|channel| channel.final_count = None);
         self.event_count += block.events.len() as u64;
         let head = if block.header.is_sealed { self.seal_block(spill)? } else { Hash::default() };
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
@@ -88,10 +89,16 @@ impl Machine {
         keeps_unsendable: bool,
         spill: &mut Spill,
     ) -> std::io::Result<()> {
-        self.channels
-            .iter_mut()
-            .zip(&mut spill.channels)
-            .try_for_each(|(it, files)| it.close_parcels(keeps_unsendable, files))
+        spill.channels.iter_mut().enumerate().try_for_each(|(peer, files)| {
+            let keeps_unsendable = keeps_unsendable && !self.is_channel_final(peer);
+            self.channels[peer].close_parcels(keeps_unsendable, files)
+        })
+    }
+
+    /// Returns whether the rules of protocol version 3 for a stopped channel apply to `peer`.
+    fn is_channel_final(&self, peer: usize) -> bool {
+        self.administration.protocol_version >= ProtocolVersion::V3
+            && (self.channels[peer].is_stopped || self.channels[self.region.index()].is_stopped)
     }
 
     fn append_header(&mut self, header: &BlockHeader) -> Result<(), Fault> {
@@ -153,6 +160,7 @@ impl Machine {
                 require_rule(transfer.credit_account.region() == self.region, || {
                     "the credit account is in another region".into()
                 })?;
+                require_rule(!self.is_channel_final(peer), || "the channel is stopped".into())?;
                 self.channels[peer].add_decision(
                     sequence,
                     transfer,
@@ -244,6 +252,10 @@ impl Machine {
         spill: &mut Spill,
     ) -> Result<Transfer, Fault> {
         let peer = self.require_peer(destination)?;
+        let has_final_head = self.channels[peer].final_count.is_some();
+        require_rule(has_final_head || !self.is_channel_final(peer), || {
+            "the channel is stopped, and the block has no final head".into()
+        })?;
         let transfer =
             self.channels[peer].end_hold(sequence, refusal, &mut spill.channels[peer])?;
         self.accounts.end_hold(&transfer, refusal.is_some());
@@ -264,6 +276,15 @@ impl Machine {
                 for certified in dependencies.iter().chain([head]) {
                     spill.recorded_heads.append_value(&(height, certified))?;
                 }
+            }
+            Control::RecordFinalHead(certified) => {
+                let peer = self.require_peer(certified.head.region)?;
+                let final_count = certified.head.find_final_count(self.region);
+                require_rule(final_count.is_some() && self.is_channel_final(peer), || {
+                    "a final head requires that both regions have stopped the channel".into()
+                })?;
+                self.channels[peer].final_count = final_count;
+                spill.recorded_heads.append_value(&(height, certified))?;
             }
             Control::WriteGlobalLog { first_index, entries, .. } => {
                 self.global_log.write_entries(*first_index, entries)?;

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use serde::Serialize;
-use zledger_client::api::{ProblemCode, Reconciliation};
+use zledger_client::api::{BankReport, ProblemCode, Reconciliation};
 use zledger_client::{Client, Error};
 use zledger_console::{Monitor, Overview};
 
@@ -49,6 +49,8 @@ struct Verdict {
     violations: Vec<String>,
     /// The alarms that any replica reports.
     alarms: BTreeSet<String>,
+    /// The open holds of each bank on each stopped channel.
+    undecided_holds: Vec<String>,
     /// Each region that has no report, with the cause.
     unchecked_regions: BTreeMap<String, String>,
     /// The regions whose state at the report is in no checkpoint, so that no other region has
@@ -126,6 +128,7 @@ async fn check_ledger(
     verdict.violations.extend(find_violations(&reports)?);
     let report = merge_reports(reports);
     if let Some(report) = &report {
+        verdict.undecided_holds = list_undecided_holds(report);
         verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
         let idle_timeout = if require_final { config.timeout } else { WITNESS_IDLE_TIMEOUT };
         verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
@@ -174,7 +177,13 @@ impl Verdict {
         let unchecked = self.unchecked_regions.iter();
         let unchecked =
             unchecked.map(|(region, cause)| format!("{region} was not checked: {cause}"));
-        self.alarms.iter().chain(&self.violations).cloned().chain(unchecked).collect()
+        self.alarms
+            .iter()
+            .chain(&self.undecided_holds)
+            .chain(&self.violations)
+            .cloned()
+            .chain(unchecked)
+            .collect()
     }
 
     /// Returns an empty string after a failure.
@@ -203,6 +212,23 @@ impl Verdict {
         let gaps: String = gaps.map(|gap| format!("not checked: {gap}\n")).collect();
         format!("Checked: the rows from {sources}, {totals}.\n{gaps}{verdict}")
     }
+}
+
+fn list_undecided_holds(report: &Reconciliation) -> Vec<String> {
+    let rows = report.banks.iter().filter(|row| {
+        [&row.source, &row.destination]
+            .iter()
+            .any(|region| report.stopped_regions.contains(*region))
+    });
+    let descriptions = rows.filter_map(|row| {
+        let BankReport { source, destination, bank, currency, open, .. } = row;
+        let (count, amount, id) = (open.count, &open.amount, row.oldest_open.as_ref()?.id);
+        Some(format!(
+            "no evidence has decided the holds of bank {bank} on the stopped channel from {source} \
+             to {destination}: count {count}, {amount} {currency}, oldest {id}"
+        ))
+    });
+    descriptions.collect()
 }
 
 /// Returns the newest checkpoint's figures with every region's bank rows. A checkpoint covers

@@ -82,7 +82,7 @@ async fn run_under_load(cluster: &TestCluster, script: impl AsyncFnOnce()) {
 }
 
 /// Writes `proof.json`, and returns the root that it leads to.
-async fn save_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
+pub async fn save_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
     let (client, region) = (cluster.get_client("bank-1"), request.debit_account.get_region());
     let path = format!("/v1/transfers/{}/proof", request.id);
     let read_proof =

@@ -47,6 +47,15 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
     vectors.push(describe_timed_holds(&holds));
+    let (transfer, reason) = (Cow::Borrowed(&holds.transfers[0]), Reason::ChannelStopped);
+    let final_head = Control::RecordFinalHead(checkpoint.cut.0[FRA.index()].clone().unwrap());
+    vectors.extend([
+        describe_value("final head", &Event::Control(Cow::Owned(final_head))),
+        describe_value(
+            "refund on a stopped channel",
+            &Event::Refund { sequence: 0, transfer, reason },
+        ),
+    ]);
     vectors
 }
 

@@ -52,6 +52,8 @@ struct Origin {
     next_known_head_ms: u64,
     /// A head that consumed more money than this region supplied, and when its alarm is due.
     overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
+    /// A third region's head that consumed more money than this origin supplied, until it is sent.
+    disputed: Option<Arc<CertifiedHead>>,
 }
 
 /// The progress of the verification of the current session.
@@ -84,6 +86,7 @@ impl HeadReceiver {
                 session: SessionState::Opened,
                 next_known_head_ms: 0,
                 overstated: None,
+                disputed: None,
             }
         });
         Self {
@@ -130,6 +133,18 @@ impl HeadReceiver {
         }
         origin.next_known_head_ms = now.monotonic_ms() + KNOWN_HEAD_INTERVAL_MS;
         origin.chain.get_highest().cloned()
+    }
+
+    /// Returns a head whose totals contradict those of `region`, which alone can tell who is wrong.
+    pub fn take_disputed_head(&mut self, region: RegionId) -> Option<Arc<CertifiedHead>> {
+        self.origins[region.index()].disputed.take()
+    }
+
+    /// Checks the totals of a head that a peer took from [`Self::take_disputed_head`].
+    pub fn handle_disputed_head(&mut self, view: &RegionView, certified: &Arc<CertifiedHead>) {
+        if self.admit_head(certified) && !self.alarms.is_stopped(certified.head.region) {
+            self.check_closure(view, certified, &view.foreign_heads);
+        }
     }
 
     /// Returns whether `certified` is a head that a majority of this region signed.
@@ -375,7 +390,8 @@ impl HeadReceiver {
         cut: &Cut,
     ) -> bool {
         let (index, empty) = (certified.head.region.index(), ChannelSummary::default());
-        (0..).map(RegionId).zip(&certified.head.channels).all(|(region, side)| {
+        let mut is_closed = true;
+        for (region, side) in (0..).map(RegionId).zip(&certified.head.channels) {
             let (sent_count, decided_count, flows) = if region == self.region {
                 let peer = &view.peers[index];
                 (peer.sent_count, peer.decided_count, &view.channels[index].flows)
@@ -389,9 +405,12 @@ impl HeadReceiver {
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
                 self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
+            } else if has_counts && !has_amounts && !self.alarms.is_stopped(region) {
+                self.origins[region.index()].disputed = Some(certified.clone());
             }
-            self.alarms.is_stopped(region) || (has_counts && has_amounts)
-        })
+            is_closed &= self.alarms.is_stopped(region) || (has_counts && has_amounts);
+        }
+        is_closed
     }
 }
 

@@ -373,3 +373,41 @@ fn evidence_from_an_honest_chain_proves_nothing() {
     let alarm = Alarm { region, kind: AlarmKind::InvalidHead, evidence, proof: None };
     assert!(matches!(alarm.verify(genesis), Err(AlarmError::Signature(_))));
 }
+
+/// The faulty region overstates its credits from region 0, in heads that only region 1 receives.
+fn overstate_to_third_region() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.submit_transfer(0, FAULTY);
+    cluster.drain_and_check(1000);
+    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    cluster.exclude_region(FAULTY);
+    cluster.regions[FAULTY].head_edit = |head| {
+        head.totals.values_mut().for_each(|totals| totals.available += 1);
+        head.channels[0].flows.values_mut().for_each(|flows| flows.credited.amount += 1);
+    };
+    cluster.run_for(10_000);
+    cluster
+}
+
+#[test]
+fn wrong_total_that_only_a_third_region_receives_raises_an_alarm() {
+    check_totals_alarm(&mut overstate_to_third_region());
+}
+
+#[test]
+#[should_panic(expected = "the stalled region has no alarm")]
+fn third_region_adopts_the_alarm_about_a_wrong_total() {
+    let kind = get_alarm_kind(&overstate_to_third_region(), 1);
+    assert!(kind.is_some(), "the stalled region has no alarm");
+}
+
+#[test]
+#[should_panic(expected = "one number has two checkpoints")]
+fn region_that_hides_its_fork_cannot_split_the_checkpoints() {
+    let mut cluster = Cluster::start();
+    cluster.allow_divergent_checkpoints();
+    deliver_two_forks(&mut cluster, 8000, 8000);
+    let [first, second] = [0, 1].map(|region| cluster.regions[region].list_checkpoints());
+    let is_prefix = first.iter().zip(&second).all(|(first, second)| first == second);
+    assert!(is_prefix, "one number has two checkpoints");
+}

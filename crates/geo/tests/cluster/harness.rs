@@ -17,7 +17,7 @@ use self::checker::Checker;
 pub use self::history::ParcelEdit;
 use self::network::Network;
 pub use self::network::{Faults, NetworkEvent};
-pub use self::region::Region;
+pub use self::region::{OPENING_BALANCE, Region, get_account_id};
 
 pub type Random = Xoshiro256PlusPlus;
 

@@ -3,6 +3,7 @@
 mod alarms;
 mod channels;
 mod checkpoints;
+mod closure;
 mod harness;
 mod members;
 mod restore;

@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::prove_inclusion;
+use zledger_merkle::{prove_inclusion, prove_range};
 use zledger_types::{
-    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
-    RequestKey, Status, Transfer,
+    CredentialId, Event, EventProof, EventRangeProof, MAX_PARCEL_SIZE, MAX_REGION_COUNT, Outcome,
+    Position, RegionId, RegionView, RequestKey, Status, Transfer,
 };
 
 use super::{ExecutedBlock, History, unpack_position};
@@ -237,6 +237,40 @@ impl<'a> HistoryReader<'a> {
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
             .collect()
+    }
+
+    /// See [`GatewayStore::prove_decisions`](zledger_geo::GatewayStore::prove_decisions).
+    pub fn prove_decisions(
+        &mut self,
+        first: &Transfer,
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        let source = first.debit_account.region();
+        let found = self.find_first_event(Side::Destination, Some(source), first.get_key())?;
+        let Some((position, _)) = found.filter(|(position, _)| position.height <= height) else {
+            return Ok(None);
+        };
+        let block = self.read_block(position)?;
+        let (header, mut events) = (block.record.header, Vec::new());
+        for index in (position.index..header.events.size as u32).take(MAX_PARCEL_SIZE) {
+            let event = block.get_event(index)?;
+            if !matches!(&event, Event::Decision { transfer, .. } if transfer.debit_account.region() == source)
+            {
+                break;
+            }
+            events.push(event.into_owned());
+        }
+        let (start, headers) = (u64::from(position.index), &self.history.files.blocks.tree);
+        let Ok(event_hashes) =
+            prove_range(block.get_tree()?, start..start + events.len() as u64, header.events.size);
+        let header_hashes = prove_range(headers, position.height - 1..position.height, height)?;
+        Ok(Some(EventRangeProof {
+            events,
+            first_index: position.index,
+            event_hashes,
+            header,
+            header_hashes,
+        }))
     }
 
     fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {

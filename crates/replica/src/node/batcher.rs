@@ -401,7 +401,7 @@ impl Batcher {
             Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
                 Unsealed::Parcels
             }
-            Command::DeliverOutcomes(..) => Unsealed::Events,
+            Command::DeliverOutcomes(..) | Command::DeliverFinalOutcomes(..) => Unsealed::Events,
             Command::Control(_) => Unsealed::Nothing,
         });
         requests.chain(commands).max().unwrap_or(Unsealed::Nothing)

@@ -166,3 +166,35 @@ fn parcel_of_an_outage_keeps_its_bytes_at_version_2() {
     let expected = HoldParcel { time_ms: 2000, transfers, ..HoldParcel::default() };
     assert_eq!(hold_during_outage(&mut a, &[2000, 32_000]), expected.encode());
 }
+
+fn raise_alarm(region: &mut TestRegion, subject: RegionId) {
+    let alarm = Alarm { region: subject, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    region.apply(Command::Control(Control::RaiseAlarm(alarm.into())));
+}
+
+#[test]
+fn stopped_channel_ends_holds_only_as_a_final_head_allows() {
+    let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
+    send(&mut a, 0, 1);
+    b.receive(&mut a, Stream::Holds);
+    send(&mut a, 0, 10);
+    let open_head = b.seal();
+    raise_alarm(&mut b, B);
+    b.receive(&mut a, Stream::Holds);
+    assert_eq!(b.get_balance(0), (1, 0), "a delivery followed the region's own alarm");
+
+    let final_head = b.seal();
+    let release = |first_sequence, count| OutcomeParcel { first_sequence, count, refusals: vec![] };
+    let deliver = |parcel| Command::DeliverFinalOutcomes(final_head.clone(), parcel);
+    assert!(is_ignored(&mut a, &deliver(release(0, 1))), "the source has no alarm");
+    raise_alarm(&mut a, B);
+    assert!(is_ignored(&mut a, &Command::DeliverFinalOutcomes(open_head, release(0, 1))));
+    assert!(is_ignored(&mut a, &deliver(release(0, 2))), "hold 1 is undecided");
+    assert!(!is_ignored(&mut a, &deliver(release(0, 1))));
+    assert!(is_ignored(&mut a, &deliver(release(1, 1))), "hold 1 is undecided");
+    assert!(is_ignored(&mut a, &deliver(OutcomeParcel::refuse_undecided(1, 2))));
+    for _ in 0..2 {
+        a.apply(deliver(OutcomeParcel::refuse_undecided(1, 1)));
+        assert_eq!(a.get_balance(0), (499, 0));
+    }
+}

@@ -2,10 +2,12 @@
 
 use std::fs;
 
-use zledger_client::api::OutcomeStatus::Rejected;
+use zledger_client::api::OutcomeStatus::{Refunded, Rejected, Settled};
+use zledger_client::api::Reason;
 use zledger_testbed::ReplicaName;
 
 use super::{assert_refusal, back_up, lose_region, restore_single_replica};
+use crate::membership::save_proof;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 const RESUME: &str = "admin resume-local-writes --region sg";
@@ -58,4 +60,55 @@ async fn resumed_writes_stop_after_each_possible_loss() {
     cluster.remove_marker(&replicas[0]);
     cluster.restart_replicas(&replicas).await;
     assert_stopped(&cluster, OPENING).await;
+}
+
+#[tokio::test]
+async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    let outgoing = build_transfer("sg:1:1", "fra:1:1", 10);
+    cluster.send_transfer(&outgoing).await;
+    back_up(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.wait_until_final(&outgoing).await;
+    let height = cluster.get_newest_status("sg").await.height;
+    cluster
+        .wait_for_checkpoint("fra", |it| it.heads.get("sg").is_some_and(|it| it.height > height))
+        .await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    let incoming = build_transfer("fra:1:1", "sg:1:1", 40);
+    cluster.send_transfer(&incoming).await;
+    cluster.run_json("backup check backup --accept-rollback").await;
+    restore_single_replica(&cluster).await;
+
+    assert_eq!(cluster.wait_until_final(&outgoing).await, (Settled, None));
+    let expected = format!("from fra to sg: count 1, 40 JPY, oldest {}", incoming.id);
+    assert_refusal(&cluster, "reconcile --region fra", &expected).await;
+    cluster.run_text(RESUME).await;
+    assert_eq!(cluster.wait_until_final(&incoming).await, (Refunded, Some(Reason::ChannelStopped)));
+    assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+    assert_eq!(cluster.get_balances("fra:1:1").await, (110, 0));
+
+    let height = cluster.get_newest_status("fra").await.height;
+    cluster
+        .wait_for_checkpoint("fra", |it| it.heads.get("fra").is_some_and(|it| it.height > height))
+        .await;
+    let root = save_proof(&cluster, &incoming).await;
+    let report = cluster.run_text(&format!("audit verify-proof proof.json --root {root}")).await;
+    assert!(report.contains("refunded"), "{report}");
+    let failures = cluster.run_failing("reconcile --region fra").await;
+    assert!(failures.lines().skip(1).all(|line| line.contains("ALARM")), "{failures}");
+    // The auditor reports an alarm only after each region's blocks have passed by themselves.
+    cluster.run_json("audit export --output export").await;
+    let output = cluster.run_command(&[
+        "audit",
+        "replay",
+        "export",
+        "--trust-root",
+        "trust-root.json",
+        "--json",
+    ]);
+    panic!("{output:?}");
 }

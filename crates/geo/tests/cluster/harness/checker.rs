@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use zledger_state::{CommandResult, Execution};
 use zledger_types::encoding::Format;
-use zledger_types::{Amount, Event, Genesis, Hash, Transfer, TransferId};
+use zledger_types::{Amount, Event, Genesis, Hash, Reason, Transfer, TransferId};
 
 use super::Region;
 use super::region::{OPENING_BALANCE, get_account_id, get_currency};
@@ -116,6 +116,12 @@ impl Checker {
                 for sequence in (*first_sequence..).take(*count as usize) {
                     self.check_ending((region, destination.index()), sequence, true);
                 }
+            }
+            Event::Refund { sequence, transfer, reason: Reason::ChannelStopped } => {
+                let destination = transfer.credit_account.region().index();
+                assert_eq!(self.excluded_region, Some(destination));
+                let progress = self.get_progress((region, destination), *sequence);
+                assert!(!std::mem::replace(&mut progress.is_final, true), "resolved twice");
             }
             Event::Refund { sequence, transfer, .. } => {
                 let corridor = (region, transfer.credit_account.region().index());

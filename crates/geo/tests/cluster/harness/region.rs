@@ -72,7 +72,7 @@ impl Region {
         let mut history = History::default();
         for block in &log {
             let execution = ledger.execute(block, &mut history).unwrap();
-            history.append_block(&ledger, &execution);
+            history.append_block(&ledger, block, &execution);
         }
         let view = Arc::new(ledger.get_view());
         Self {
@@ -221,7 +221,7 @@ impl Region {
 
     fn execute_block(&mut self, block: Block) -> Execution {
         let execution = self.ledger.execute(&block, &mut self.history).unwrap();
-        self.history.append_block(&self.ledger, &execution);
+        self.history.append_block(&self.ledger, &block, &execution);
         self.log.push(block);
         self.view = Arc::new(self.ledger.get_view());
         execution
