@@ -15,8 +15,13 @@ fn count_open(cluster: &Cluster, source: usize, destination: usize) -> u64 {
     peer.sent_count - peer.resolved_count
 }
 
-fn wait_for_decisions(cluster: &mut Cluster, source: usize, destination: usize, count: u64) {
-    cluster.run_until(2000, |it| it.regions[destination].view.peers[source].decided_count == count);
+/// Lets region 0 and the faulty one decide each other's holds only after their link is cut.
+fn decide_after_cut(cluster: &mut Cluster) {
+    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = true);
+    cluster.run_for(1000);
+    cluster.network.isolate_region(0);
+    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = false);
+    cluster.run_for(100);
 }
 
 fn wait_for_own_alarm(cluster: &mut Cluster) {
@@ -41,8 +46,7 @@ fn holds_end_as_the_surviving_chain_decided_and_conserve_money() {
     let mut cluster = Cluster::start();
     let corridors = [(0, FAULTY), (FAULTY, 0)];
     corridors.iter().for_each(|&(from, to)| submit_transfers(&mut cluster, from, to, 600));
-    corridors.iter().for_each(|&(from, to)| wait_for_decisions(&mut cluster, from, to, 600));
-    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    decide_after_cut(&mut cluster);
     cluster.run_for(5000);
     corridors.iter().for_each(|&(from, to)| submit_transfers(&mut cluster, from, to, 300));
     cluster.run_for(100);
@@ -76,8 +80,7 @@ fn lose_certified_credit() -> Cluster {
     let mut cluster = Cluster::start();
     let height = cluster.regions[FAULTY].view.height;
     cluster.submit_transfer(0, FAULTY);
-    wait_for_decisions(&mut cluster, 0, FAULTY, 1);
-    cluster.network.isolate_region(0);
+    decide_after_cut(&mut cluster);
     cluster.submit_transfer(0, FAULTY);
     cluster.run_for(4000);
     cluster.restore_region(FAULTY, height);
@@ -140,8 +143,7 @@ fn final_head_of_a_region_that_miscalculated_ends_no_hold() {
 fn decision_that_is_not_under_the_final_head_ends_no_hold() {
     let mut cluster = Cluster::start();
     cluster.submit_transfer(0, FAULTY);
-    wait_for_decisions(&mut cluster, 0, FAULTY, 1);
-    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    decide_after_cut(&mut cluster);
     let height = cluster.regions[FAULTY].view.height;
     cluster.run_for(5000);
     roll_back(&mut cluster, height);

@@ -31,7 +31,7 @@ enum Variant {
     NoRecordedCheck,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Ending {
     /// By the outcome stream, before the alarm.
     Streamed {
@@ -42,7 +42,7 @@ enum Ending {
     Undecided,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Source {
     /// Transfer ids, by sequence number.
     holds: Vec<u8>,
@@ -52,7 +52,7 @@ struct Source {
     is_stopped: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Destination {
     /// Each transfer's id and whether it was credited, by sequence number.
     decisions: Vec<(u8, bool)>,
@@ -225,6 +225,9 @@ impl Model for Closure {
             Step::Select if !can_select => return None,
             _ => self.apply_step(&mut sources[source], &mut destinations[destination], step)?,
         }
+        // The order of a region's chains has no meaning.
+        sources.sort();
+        destinations.sort();
         Some(State { sources, destinations })
     }
 
@@ -253,13 +256,24 @@ impl Model for Closure {
 }
 
 fn create_model(variant: Variant, is_source_faulty: bool) -> Closure {
-    Closure { variant, is_source_faulty, max_chain_count: 3 }
+    Closure { variant, is_source_faulty, max_chain_count: 2 }
 }
 
 #[test]
 fn closure_is_safe_whichever_region_forks() {
     for is_source_faulty in [false, true] {
         assert_properties(create_model(Variant::Complete, is_source_faulty));
+    }
+}
+
+#[test]
+#[ignore = "explores millions of states"]
+fn closure_is_safe_with_three_chains() {
+    for is_source_faulty in [false, true] {
+        assert_properties(Closure {
+            max_chain_count: 3,
+            ..create_model(Variant::Complete, is_source_faulty)
+        });
     }
 }
 

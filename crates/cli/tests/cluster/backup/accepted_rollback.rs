@@ -98,17 +98,11 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     let root = save_proof(&cluster, &incoming).await;
     let report = cluster.run_text(&format!("audit verify-proof proof.json --root {root}")).await;
     assert!(report.contains("refunded"), "{report}");
-    let failures = cluster.run_failing("reconcile --region fra").await;
-    assert!(failures.lines().skip(1).all(|line| line.contains("ALARM")), "{failures}");
+    let report = cluster.run_failing("reconcile --region fra").await;
+    let (_, failures) = report.split_once("does not reconcile:\n").unwrap();
+    assert!(failures.lines().all(|line| line.contains("ALARM")), "{failures}");
     // The auditor reports an alarm only after each region's blocks have passed by themselves.
     cluster.run_json("audit export --output export").await;
-    let output = cluster.run_command(&[
-        "audit",
-        "replay",
-        "export",
-        "--trust-root",
-        "trust-root.json",
-        "--json",
-    ]);
-    panic!("{output:?}");
+    let replay = "audit replay export --trust-root trust-root.json";
+    assert_refusal(&cluster, replay, "XXXX").await;
 }

@@ -119,8 +119,9 @@ impl Checker {
             }
             Event::Refund { sequence, transfer, reason: Reason::ChannelStopped } => {
                 let destination = transfer.credit_account.region().index();
-                assert_eq!(self.excluded_region, Some(destination));
+                let is_rewritten = self.excluded_region == Some(destination);
                 let progress = self.get_progress((region, destination), *sequence);
+                assert!(is_rewritten || !progress.is_decided, "refunded a decided hold");
                 assert!(!std::mem::replace(&mut progress.is_final, true), "resolved twice");
             }
             Event::Refund { sequence, transfer, .. } => {
