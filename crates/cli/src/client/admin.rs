@@ -58,7 +58,8 @@ enum Command {
     #[command(subcommand)]
     Time(time::Command),
     /// Accept local writes again in the one --region, which has an alarm about its own history.
-    /// Money whose debit it has lost can then be spent twice
+    /// Money whose debit it has lost can then be spent twice, and other regions refund the holds
+    /// that this copy of it has not credited
     ResumeLocalWrites,
     /// Switch to the formats and rules of a later protocol version, after an upgrade
     ActivateVersion(version::Arguments),

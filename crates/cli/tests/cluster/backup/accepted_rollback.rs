@@ -103,6 +103,6 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     assert!(failures.lines().all(|line| line.contains("ALARM")), "{failures}");
     // The auditor reports an alarm only after each region's blocks have passed by themselves.
     cluster.run_json("audit export --output export").await;
-    let replay = "audit replay export --trust-root trust-root.json";
-    assert_refusal(&cluster, replay, "XXXX").await;
+    let finding = cluster.run_failing("audit replay export --trust-root trust-root.json").await;
+    assert!(finding.contains("cannot be on one chain") || finding.contains("alarm"), "{finding}");
 }
