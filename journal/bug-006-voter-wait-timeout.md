@@ -17,7 +17,9 @@ Two things depended on the timeout:
 
 - A replica whose log repair needs a leader sent no consensus message, so each would now have waited
   for the other. It answers a vote request as behind, but only if the candidate's log reaches its own
-  commit index.
+  commit index, and the candidate has failed to fill the gap. The first version lacked the second
+  condition: an independent test then lost the last block of the only current disk during a brief repair
+  (`election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete`).
 - Attestation is now the way past a dead host, and it skipped the wait for the other regions. In a test,
   four false attestations paid a balance again although a reachable region knew the lost head. An
   attested candidate now marks its election as unconfirmed, and skips terms so that a late disk sees

@@ -12,10 +12,14 @@ last of them, an election without a proven quorum also waits for that set's vote
 only voter goes through the same check, which removes the documented exception for it. Marking the disk
 as behind instead would be wrong after a power cut between a set's execution and the log's sync.
 
-**Test.** `double_rollback::disk_from_before_the_growth_of_its_region_waits_for_the_added_voters`.
+An independent test of that fix elected a voter that was down during the growth, and so had recorded
+nothing. An unproven voter therefore also refuses a candidate whose log ends before its recorded set.
+
+**Tests.** `double_rollback::disk_from_before_the_growth_of_its_region_waits_for_the_added_voters` and
+`voter_wait::member_that_recorded_added_voters_refuses_a_candidate_that_missed_them`.
 
 **Cost.** None in a running region. A cluster that is created again with the same trust root needs the
-earlier cluster's `listing-*.json` removed, if that one had added voters.
+earlier cluster's `listing-*.json` removed, if that one had changed its members or keys.
 
 **What remains.** If every voter of the earlier set is restored together with that file, nothing on
 those hosts knows of the growth. That is [bug 8](bug-008-cut-off-region-rolled-back.md) for the earlier set.

@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub suspension_reason: Mutex<Option<String>>,
     /// The stored commit index, if the suspension is for a repair of the log.
     pub repair_commit_index: Option<u64>,
+    /// The replicas that could not fill the gap at which that repair waits.
+    pub peers_lacking_gap: Mutex<BTreeSet<u8>>,
     /// The end of the log at the start.
     pub recovered_height: u64,
     /// The highest height at which this replica's head matched a certified one.

@@ -224,8 +224,13 @@ impl RepairHost {
         let expected_indexes = gap.indexes.clone().take(entries.len());
         if !entries.is_empty() && entries.iter().map(|entry| entry.index).eq(expected_indexes) {
             (self.gap, self.peer) = (None, from);
-            repair.append_missing(&entries)
-        } else if is_leader && !has_next_entry && gap.indexes.start > own_commit_index {
+            context.peers_lacking_gap.lock().clear();
+            return repair.append_missing(&entries);
+        }
+        if !has_next_entry {
+            context.peers_lacking_gap.lock().insert(from);
+        }
+        if is_leader && !has_next_entry && gap.indexes.start > own_commit_index {
             // The entries after the gap were not committed when that leader was elected, and may
             // exist nowhere else. The replica gives them up, and rejoins as one that is behind.
             self.finish_repair(true, context)

@@ -86,6 +86,7 @@ impl<P: Ports> Replica<P> {
             is_suspended: suspension_reason.is_some(),
             repair_commit_index: (repair.as_ref())
                 .map(|it| it.get_salvage().get_hard_state().commit_index),
+            peers_lacking_gap: Mutex::default(),
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),

@@ -170,6 +170,11 @@ impl<L: LogSource> Consensus<L> {
         if self.detect_restore_conflict(sender.member, last) {
             return;
         }
+        // This member's own log may have lost that committed entry too.
+        let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
+        if !self.rejoin.is_proven() && recorded.is_some_and(|it| last.index < it.min_index) {
+            return;
+        }
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;

@@ -60,6 +60,7 @@ pub struct Faults {
 pub struct Member {
     pub disk: SharedDisk,
     pub marker: Option<Marker>,
+    pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
 }
@@ -67,7 +68,7 @@ pub struct Member {
 impl Member {
     fn new(origin: DiskOrigin) -> Self {
         let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
-        Self { disk, marker: None, process: None, is_sync_stalled: false }
+        Self { disk, marker: None, recorded_voters: None, process: None, is_sync_stalled: false }
     }
 }
 
@@ -346,7 +347,7 @@ impl Cluster {
                 incarnation,
                 marker: *marker,
                 tolerated_rollbacks,
-                recorded_voters: None,
+                recorded_voters: self.members[usize::from(member)].recorded_voters,
                 disk: origin,
             }),
         };

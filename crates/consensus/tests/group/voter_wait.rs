@@ -1,6 +1,6 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{DiskOrigin, RejoinWait, Resumption, Trust};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -149,4 +149,15 @@ fn member_that_starts_after_false_attestations_keeps_its_committed_entries_and_r
         assert_eq!(cluster.get_disk(0).entries, entries, "seed {seed}");
         assert!(!cluster.get_status(0).is_proven, "seed {seed}");
     }
+}
+
+#[test]
+fn member_that_recorded_added_voters_refuses_a_candidate_that_missed_them() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&[0, 1, 2]);
+    let min_index = cluster.checker.committed.len() as u64 + 1;
+    let recorded = RecordedVoters { min_index, voters: (0..7).collect() };
+    (0..2).for_each(|member| cluster.get_member(member).recorded_voters = Some(recorded));
+    cluster.start_members(&[0, 1, 2]);
+    cluster.assert_leaderless();
 }

@@ -257,9 +257,11 @@ impl Actor for Node {
         match input {
             NodeInput::Message(from, message) if self.context.is_suspended => {
                 self.context.heard_replicas.lock().insert(from);
-                // The repair may need a leader, whose election would otherwise wait for this voter.
+                // A gap that the candidate cannot fill needs a leader, whose election would
+                // otherwise wait for this voter.
                 if let NodeMessage::Consensus(message) | NodeMessage::ClusterConsensus(_, message) =
                     message
+                    && self.context.peers_lacking_gap.lock().contains(&from)
                     && let Some(index) = self.context.repair_commit_index
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {

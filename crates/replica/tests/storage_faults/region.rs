@@ -72,6 +72,8 @@ pub struct Machine {
     pub is_maintenance_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
+    /// Whether the replies to its requests for a log repair are delayed.
+    pub are_calls_stalled: bool,
 }
 
 pub struct Region {
@@ -128,6 +130,7 @@ impl Region {
             is_executor_stalled: false,
             is_maintenance_stalled: false,
             is_isolated: false,
+            are_calls_stalled: false,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -381,6 +384,7 @@ impl Region {
             sync_interval_ms,
             is_executor_stalled,
             is_maintenance_stalled,
+            are_calls_stalled,
             ..
         } = &mut self.machines[index]
         else {
@@ -394,6 +398,7 @@ impl Region {
                 Effect::Executor(input) => replica.executor.handle(input, ports)?,
                 Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
                 Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
+                Effect::Call(input) if *are_calls_stalled => ports.send(input),
                 Effect::Call(input) => replica.calls.handle(input, ports)?,
                 Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {

@@ -129,3 +129,24 @@ fn election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader() {
     region.wait_until("the repair has ended", |region| region.is_ready(leader));
     region.check_history();
 }
+
+#[test]
+fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
+    let mut region = Region::create(5, 200);
+    region.run_for(500);
+    let leader = region.wait_for_leader();
+    let backups =
+        [1, 2].map(|it| (leader + it) % 5).map(|it| (it, region.machines[it].disk.deep_copy()));
+    [3, 4].into_iter().for_each(|offset| region.kill((leader + offset) % 5));
+    region.send_transfers(4);
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
+    let disk = region.machines[leader].disk.clone();
+    damage_file(&disk, &list_segments(&disk)[0], Damage::FlippedBits, 50);
+    region.machines[leader].are_calls_stalled = true;
+    region.start_all();
+    region.run_for(5000);
+    region.machines[leader].are_calls_stalled = false;
+    region.wait_until("the repair has ended", |region| region.is_ready(leader));
+    region.check_history();
+}
