@@ -186,6 +186,7 @@ fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()>
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
     let (findings, genesis) = (&mut report.findings, checks.genesis);
     run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
+    run_checks(genesis.region_ids(), |region| checks.check_alarms(region), findings)?;
     if findings.is_empty() {
         let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
         let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);

@@ -103,6 +103,18 @@ impl<'a> Round<'a> {
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
         self.record_unchecked_replicas(&observations, &alarms.reporters);
+        // An alarm without evidence must not prevent the steps that can prove the fault.
+        if alarms.findings.iter().all(|alarm| alarm.kind == FindingKind::Alarm)
+            && self.findings.is_empty()
+        {
+            self.check_checkpoints(&observations, witnesses).await;
+            self.findings.retain(|finding| {
+                let is_same_region =
+                    |alarm: &Finding| alarm.region.is_some() && alarm.region == finding.region;
+                alarms.findings.is_empty()
+                    || (finding.evidence.is_some() && alarms.findings.iter().any(is_same_region))
+            });
+        }
         for alarm in alarms.findings {
             match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
                 Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
@@ -112,12 +124,17 @@ impl<'a> Round<'a> {
                 None => self.findings.push(alarm),
             }
         }
-        if self.findings.is_empty() {
-            self.compare_checkpoint_trees(&observations, witnesses).await;
-        }
+    }
+
+    async fn check_checkpoints(
+        &mut self,
+        observations: &[Observation<'_>],
+        witnesses: Vec<Vec<Witness>>,
+    ) {
+        self.compare_checkpoint_trees(observations, witnesses).await;
         let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
         if let Some(source) = source.filter(|_| self.findings.is_empty()) {
-            let result = self.follow_checkpoints(source, &observations).await;
+            let result = self.follow_checkpoints(source, observations).await;
             self.record_result(source.remote.region, result);
         }
     }

@@ -43,19 +43,27 @@ pub struct CrossChecks<'a> {
 }
 
 impl CrossChecks<'_> {
-    /// Checks the alarms and the heads of other regions that `recorder` recorded.
+    /// Fails if `recorder` recorded an alarm.
+    pub fn check_alarms(&self, recorder: RegionId) -> Result<(), Failure> {
+        let alarms = &self.regions[recorder.index()].state.machine.alarms;
+        let Some(alarm) = alarms.first() else { return Ok(()) };
+        let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
+            .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
+        let cause = "it recorded an alarm that proves nothing";
+        Err(finding.map_or_else(
+            || self.report_fault(recorder, FindingKind::RuleViolation, cause),
+            Into::into,
+        ))
+    }
+
+    /// Checks the alarms and the heads of other regions that `recorder` recorded, except for an
+    /// alarm without evidence, whose cause the heads can show.
     pub fn check_records(&self, recorder: RegionId) -> Result<(), Failure> {
-        let replay = &self.regions[recorder.index()];
-        if let Some(alarm) = replay.state.machine.alarms.first() {
-            let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
-                .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
-            let cause = "it recorded an alarm that proves nothing";
-            return Err(finding.map_or_else(
-                || self.report_fault(recorder, FindingKind::RuleViolation, cause),
-                Into::into,
-            ));
+        match self.check_alarms(recorder) {
+            Err(Failure::Finding(finding)) if finding.kind == FindingKind::Alarm => {}
+            result => result?,
         }
-        replay.spill.recorded_heads.read_values().try_for_each(|record| {
+        self.regions[recorder.index()].spill.recorded_heads.read_values().try_for_each(|record| {
             let (height, certified) = record?;
             self.check_head(recorder, height, &certified)
         })

@@ -405,3 +405,16 @@ fn replay_starts_again_unless_the_state_is_its_own_and_intact() {
     }
     assert!(std::fs::read(other_path).unwrap().ends_with(b"tail"));
 }
+
+#[test]
+fn admission_of_a_rollback_is_a_finding_and_does_not_hide_the_rollback() {
+    let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    let mut chains = execute_edited_rounds(create_genesis(1), 6, |region, round, block| {
+        if (region, round) == (SG, 6) && !block.is_sealed {
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone().into())));
+        }
+    });
+    export_and_replay(chains.clone()).expect_findings(&["sg"], "alarm", "lost a member set");
+    chains[1..].clone_from_slice(&execute_rounds(8)[1..]);
+    export_and_replay(chains).expect_findings(&["sg"], "rollback", "its chain ends before that");
+}

@@ -390,3 +390,13 @@ fn replica_that_no_url_leads_to_is_named() {
         [&json!([]), &json!([2]), &json!([])]
     );
 }
+
+#[test]
+fn admission_of_a_rollback_does_not_hide_its_evidence() {
+    let servers = Servers::start(execute_rounds(6));
+    servers.serve_chains(&execute_rounds(4)[..1]);
+    let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    servers.lock_replica(SG, 0).alarms = vec![Arc::new(alarm)];
+    expect_findings(&servers, &["sg"], "rollback", "a certified head");
+    servers.verify_evidence("state.evidence.json").expect_findings(&["sg"], "rollback", "");
+}
