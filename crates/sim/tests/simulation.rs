@@ -28,6 +28,11 @@ fn fixed_seeds_pass_and_reach_every_counter() {
 }
 
 #[test]
+fn proof_that_is_requested_during_a_restart_finds_its_transfer() {
+    assert_eq!(run_simulation(5_400_237, &Options::default()).violation, None);
+}
+
+#[test]
 fn seed_replays_exactly() {
     let options = Options::default();
     let mut trace_hashes = Vec::new();
