@@ -123,7 +123,7 @@ impl Instruction {
             || other.compute_fingerprint(origin) == self.fingerprint
         {
             Resemblance::Duplicate
-        } else if has_same_content && has_shared_id && !has_other_end_to_end_id {
+        } else if has_same_content && has_shared_id && (has_same_reference || !has_replaced_id) {
             Resemblance::Ambiguous
         } else {
             Resemblance::Distinct

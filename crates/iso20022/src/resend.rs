@@ -376,7 +376,7 @@ fn report_ambiguity(id: TransferId) -> Resolution {
 pub(crate) fn describe_ambiguity(id: TransferId) -> PaymentStatus {
     PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(format!(
         "nothing was paid now, because this may be a recorded payment, such as the one with ClrSysRef \
-         {}. If it is a new payment, give it a new UETR and a new EndToEndId",
+         {}. If it is a new payment, give it a UETR, and only ids that no other has",
         Uuid::from(id).simple()
     )))
 }

@@ -221,3 +221,26 @@ fn concurrent_unflagged_copies_are_paid_once_under_a_leader_of_an_earlier_releas
     });
     assert_ne!(statuses, ["ACSC"; 2], "both copies are paid");
 }
+
+#[test]
+fn an_equal_payment_with_its_own_uetr_and_end_to_end_id_settles_after_a_flagged_one() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let flagged = format_payment("InstrId=1 EndToEndId=NOTPROVIDED UETR=1");
+    chain.submit_message(&ledger, &format_flagged_message(&[flagged]));
+    let message = format_message(&[format_payment("InstrId=1 EndToEndId=E UETR=2")]);
+    assert_eq!(chain.submit_message(&ledger, &message), "ACSC");
+}
+
+/// A known issue: it equals a resend of the first payment with a renewed `InstrId`.
+#[test]
+#[should_panic(expected = "an unpaid payment is reported as settled")]
+fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let [first, second] = ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"].map(format_payment);
+    chain.submit_message(&ledger, &format_message(&[first, second.replace("12.50", "0")]));
+    let status = chain.submit_message(&ledger, &format_message(&[second]));
+    assert!(
+        status != "ACSC" || chain.count_settled() == 2,
+        "an unpaid payment is reported as settled"
+    );
+}
