@@ -35,3 +35,5 @@ share its `EndToEndId` and amount, which bounds the blocks that one payment read
 **Limit.** A resend that replaces its only id shares nothing with its original but the content,
 which every recurring payment shares too.
 `identity::a_resend_that_replaces_its_only_id_is_not_paid_again` is expected to fail.
+
+**Later.** Bugs 133 to 136 changed the predicate, the keys and the result of a bounded search.

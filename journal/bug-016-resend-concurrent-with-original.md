@@ -19,3 +19,5 @@ a plain `Forward`, so the guarantee starts once the region's replicas are upgrad
 0.2.0. `payment_refuses_a_submission_that_has_not_seen_its_secondary_key` covers the leader.
 
 **Cost.** 16 bytes for each key of a forwarded message.
+
+**Later.** Bug 137 covers a leader of an earlier release.

@@ -23,3 +23,5 @@ version 2 before its upgrade. A true resend of the one placeholder payment is no
 **Limit.** An earlier summary has no trace of these ids, and refusing every match would deny all old
 resends their status. `an_earlier_summary_tells_payments_apart_by_their_second_id` is expected to
 fail.
+
+**Later.** Bug 132 removed the digest from the summary again.

@@ -1,0 +1,22 @@
+# Bug 137: a concurrent resend was paid under a leader of an earlier release
+
+**Found by.** An independent test of the ISO 20022 fixes.
+
+**Symptom.** Two upgraded followers each paid one of a payment and its flagged resend.
+
+**Cause.** The follower silently dropped the precondition, which that leader cannot check.
+
+**Fix.** No precondition is dropped. The lookup reports such a leader, and a new flagged payment is
+then `PDNG` `NARR`. If the leader changes after the lookup, the message is resolved again.
+
+**Test.** `resends::a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release` needs the
+new field, so it was not run without the fix. The reproduction with a 0.2.0 leader now pays each of
+its 50 pairs once.
+
+**Cost.** A flagged payment whose original was lost waits for an upgraded leader.
+
+**Limit.** Two concurrent unflagged copies, of which one lacks the UETR, are both paid under such a
+leader. Preventing that would stop every payment with a `TxId` during the upgrade, and the leader
+itself pays both copies even in sequence.
+`concurrent_unflagged_copies_are_paid_once_under_a_leader_of_an_earlier_release` is expected to
+fail.
