@@ -27,6 +27,7 @@ REASONS = (
     "account_not_empty",
     "supply_cap_exceeded",
 )
+CHANNEL_STOPPED_VARIANT = bytes([15])
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
 REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
 LINK_SETTING_COUNT = 10
@@ -301,6 +302,10 @@ class _Reader:
         return self.read_variant(self.regions)
 
     def read_reason(self) -> str:
+        if self.data.startswith(CHANNEL_STOPPED_VARIANT, self.offset):
+            self.read_bytes(1)
+            self.record_version(3)
+            return "channel_stopped"
         return self.read_variant(REASONS)
 
     def read_currency(self) -> str:
