@@ -151,7 +151,9 @@ async fn truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid
         client.get_events("sg", &query).await.map(|page| page.events.len())
     };
     let events = read_feed(client, "sg", FeedQuery::default()).await;
-    for cursor in [&events[63].cursor, &events[64].cursor] {
+    let query = FeedQuery { cursor: Some(events[64].cursor.clone()), ..FeedQuery::default() };
+    let empty_page = client.get_events("sg", &query).await.unwrap();
+    for cursor in [&events[63].cursor, &events[64].cursor, &empty_page.next_cursor] {
         for length in 2..cursor.len() {
             let error = count_events(&cursor[..length]).await.unwrap_err();
             assert!(error.has_code(ProblemCode::InvalidRequest), "{length} of {cursor}: {error}");

@@ -90,12 +90,13 @@ pub(crate) async fn get_events<B: Backend>(
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(query.limit, is_paged, request_count)?;
     let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
-    check_position(&service, bank, start).await?;
+    let block_hash = check_position(&service, bank, start).await?;
     let reader = FeedReader {
         service: service.clone(),
         bank,
         limit,
         position: start,
+        block_hash,
         has_more: true,
         is_behind: false,
         end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
@@ -118,15 +119,15 @@ pub(crate) async fn get_events<B: Backend>(
     Ok(attach_permit(response, permit).await)
 }
 
-/// Fails unless the feed of `bank` has an event at `position`.
+/// Fails unless the feed of `bank` has an event at `position`. Returns the hash of its block.
 async fn check_position<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     position: FeedPosition,
-) -> Result<()> {
+) -> Result<Option<Hash>> {
     let FeedPosition { height, sequence, .. } = position;
     if sequence == 0 {
-        return Ok(());
+        return Ok(None);
     }
     let read = service.backend.read_feed(bank, sequence - 1, 1);
     let page = match service.read_queue.run_in_turn(read).await {
@@ -134,7 +135,7 @@ async fn check_position<B: Backend>(
         result => result?,
     };
     if position.matches_first_event(&page) {
-        return Ok(());
+        return Ok(page.block_hashes.get(&height).copied());
     }
     let detail = format!(
         "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
@@ -185,6 +186,8 @@ struct FeedReader<B> {
     limit: usize,
     /// The last event that was read.
     position: FeedPosition,
+    /// The hash of its block, which the cursor of an empty page needs.
+    block_hash: Option<Hash>,
     has_more: bool,
     /// Whether the last page was full and had a successor.
     is_behind: bool,
@@ -212,7 +215,9 @@ impl<B: Backend> FeedReader<B> {
         let after_sequence = self.position.sequence;
         if let Some(entry) = entries.last() {
             self.position = FeedPosition::new(entry, after_sequence + entries.len() as u64);
+            self.block_hash = block_hashes.get(&self.position.height).copied();
         }
+        block_hashes.extend(self.block_hash.map(|hash| (self.position.height, hash)));
         (self.has_more, self.is_behind) = (has_more, has_more && entries.len() == self.limit);
         if self.service.backend.get_administration().protocol_version < ProtocolVersion::V3 {
             block_hashes.clear();
