@@ -4,7 +4,7 @@
 //! when to fail over, and a large batch needs no timeout of its own. On a slow link, a ping waits
 //! behind the batch, so a connection for such links has no pings and times each step of a reply.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Request, Response, Uri, uri::Authority};
@@ -14,7 +14,11 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::{net::TcpStream, sync::watch};
+use tokio::{
+    net::TcpStream,
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 use tokio_rustls::TlsConnector;
 
 use crate::Error;
@@ -23,7 +27,7 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 256 << 10;
-/// On a slow link, the longest time for the replica's work, or for one frame of its reply.
+/// On a slow link, the longest time for the replica's work, or for one frame of any reply.
 const SLOW_STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lowest rate at which a slow link must carry a request: 256 kbit/s.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32_000.0;
@@ -81,7 +85,7 @@ impl Dialer {
     }
 
     async fn connect(&self) -> io::Result<Sender> {
-        let start_time = tokio::time::Instant::now();
+        let start_time = Instant::now();
         let port = self.authority.port_u16().unwrap_or(443);
         let stream = TcpStream::connect((&*self.server_name.to_str(), port)).await?;
         stream.set_nodelay(true)?;
@@ -112,11 +116,13 @@ pub(crate) struct Connection {
     /// The latest connect attempt, which concurrent requests share. Its value is `None` while it
     /// is in progress.
     attempt: Mutex<Option<watch::Receiver<Option<ConnectResult>>>>,
+    /// When a frame of any reply last arrived over a slow link. Concurrent replies share the link.
+    last_frame_time: Mutex<Instant>,
 }
 
 impl Connection {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, attempt: Mutex::new(None) }
+        Self { dialer, attempt: Mutex::new(None), last_frame_time: Mutex::new(Instant::now()) }
     }
 
     /// Returns whether the connection is open, and starts opening it in the background if not.
@@ -166,10 +172,20 @@ impl Connection {
         if !self.dialer.is_for_slow_link {
             return Ok(step.await);
         }
-        tokio::time::timeout(timeout, step).await.map_err(|_| {
-            *self.attempt.lock() = None;
-            TransportError::NoReply(format!("the replica was silent for {timeout:.0?}"))
-        })
+        let (mut step, mut deadline) = (pin!(step), Instant::now() + timeout);
+        loop {
+            if let Ok(output) = timeout_at(deadline, &mut step).await {
+                *self.last_frame_time.lock() = Instant::now();
+                return Ok(output);
+            }
+            deadline = *self.last_frame_time.lock() + SLOW_STEP_TIMEOUT;
+            if deadline <= Instant::now() {
+                *self.attempt.lock() = None;
+                return Err(TransportError::NoReply(format!(
+                    "the replica was silent for {timeout:.0?}"
+                )));
+            }
+        }
     }
 
     /// Waits until the connection is open.
@@ -211,4 +227,28 @@ pub(crate) fn compute_slow_upload_duration(byte_count: u64) -> Duration {
 fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {
     let causes = std::iter::successors(Some(error), |error| error.source());
     causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_step_times_out_only_if_no_reply_advances() {
+        let tls =
+            rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+        let tls = Arc::new(tls.with_no_client_auth()).into();
+        let dialer = Dialer::new("https://127.0.0.1", tls, None).unwrap();
+        let connection = Connection::new(dialer.adapt_to_slow_link());
+        let is_received = async |seconds| {
+            connection
+                .run_step(SLOW_STEP_TIMEOUT, sleep(Duration::from_secs(seconds)))
+                .await
+                .is_ok()
+        };
+        let results = futures_util::future::join_all([8, 16, 24, 35].map(&is_received)).await;
+        assert_eq!(results, [true, true, true, false]);
+    }
 }

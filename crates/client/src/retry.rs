@@ -183,6 +183,8 @@ struct Progress<'a> {
     /// The timeout counts from here.
     start_time: Instant,
     next_attempt_time: Instant,
+    /// The hedge delay that the latest transmission has left after its handshakes.
+    remaining_hedge_delay: Duration,
     suspension_time: Option<Instant>,
     exemption_count: usize,
     /// Whether a finished attempt may have been applied.
@@ -204,6 +206,7 @@ impl<'a> Progress<'a> {
             latest_index: 0,
             start_time: now,
             next_attempt_time: now,
+            remaining_hedge_delay: Duration::ZERO,
             suspension_time: None,
             exemption_count: 0,
             may_have_applied: false,
@@ -227,8 +230,12 @@ impl<'a> Progress<'a> {
 
     fn get_next_attempt_time(&self) -> Option<Instant> {
         let max_count = if self.policy.retries_enabled { self.get_majority_count() } else { 1 };
-        let pending_count = self.states.iter().filter(|state| state.is_pending()).count();
+        let pending_count = self.count_pending_attempts();
         (self.final_error.is_none() && pending_count < max_count).then_some(self.next_attempt_time)
+    }
+
+    fn count_pending_attempts(&self) -> usize {
+        self.states.iter().filter(|state| state.is_pending()).count()
     }
 
     fn has_pending_transmission(&self) -> bool {
@@ -254,8 +261,15 @@ impl<'a> Progress<'a> {
             self.reset_states(ReplicaState::Failed);
         }
         let preferred_index = self.region.get_preferred_index();
-        let mut indexes = (preferred_index..self.states.len()).chain(0..preferred_index);
-        let index = indexes.find(|&index| self.states[index] == ReplicaState::Untried)?;
+        let indexes = (preferred_index..self.states.len()).chain(0..preferred_index);
+        let mut indexes = indexes.filter(|&index| self.states[index] == ReplicaState::Untried);
+        let index = indexes.next()?;
+        if let pending_count @ 1.. = self.count_pending_attempts() {
+            // The handshakes of further hedges overlap this attempt's share of the timeout.
+            for index in indexes.take(self.get_majority_count() - pending_count - 1) {
+                self.region.replicas[index].get_connection(self.lane).ensure_open();
+            }
+        }
         (self.states[index], self.latest_index) = (ReplicaState::Connecting, index);
         self.next_attempt_time = now + self.get_hedge_delay().min(self.region.get_connect_delay());
         Some(Attempt { index, preferred_index, lane: self.lane, start_time: now })
@@ -266,7 +280,7 @@ impl<'a> Progress<'a> {
         states.for_each(|state| *state = ReplicaState::Untried);
     }
 
-    fn record_transmission(&mut self, Attempt { index, lane, .. }: Attempt) {
+    fn record_transmission(&mut self, Attempt { index, lane, start_time, .. }: Attempt) {
         let (now, hedge_delay) = (Instant::now(), self.get_hedge_delay());
         let upload_duration = compute_slow_upload_duration(self.call.body.len() as u64);
         // A transmission over a slow link has its own timeouts. One does not count, and a large
@@ -277,15 +291,19 @@ impl<'a> Progress<'a> {
             self.exemption_count += 1;
             self.suspension_time.get_or_insert(now);
         }
+        // A call needs the handshakes of its first transmission even without a fault.
+        let handshake_duration =
+            if self.has_pending_transmission() { now - start_time } else { Duration::ZERO };
+        self.remaining_hedge_delay = hedge_delay.saturating_sub(handshake_duration);
         self.reset_states(ReplicaState::Connecting);
         (self.states[index], self.latest_index) = (ReplicaState::Sent { is_exempt }, index);
         // A second upload would take half of the link.
-        self.next_attempt_time = now + upload_duration + hedge_delay;
+        self.next_attempt_time = now + upload_duration + self.remaining_hedge_delay;
     }
 
     fn record_upload_end(&mut self) {
         if self.states[self.latest_index].is_sent() {
-            self.next_attempt_time = Instant::now() + self.get_hedge_delay();
+            self.next_attempt_time = Instant::now() + self.remaining_hedge_delay;
         }
     }
 

@@ -11,7 +11,7 @@ use axum::{
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use zledger_api::{LEADER_HEADER, ProblemCode};
 use zledger_types::{ClientIdentity, Principal};
 
@@ -28,7 +28,10 @@ use crate::{
     write_timeout::attach_owner,
 };
 
+/// How far a body may fall behind [`MIN_BODY_BYTES_PER_SECOND`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The rate of the slowest supported link: 256 kbit/s.
+const MIN_BODY_BYTES_PER_SECOND: u32 = 32_000;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger body can list enough ids for its handler to block a thread.
 const MAX_INLINE_BODY_BYTES: usize = 1024;
@@ -131,10 +134,7 @@ async fn admit_request<B: Backend>(
         let fits = permit.as_mut().is_none_or(|permit| permit.try_grow(class.compute_cost(length)));
         fits.then_some(()).ok_or_else(describe_full_share)
     };
-    let body = timeout(BODY_TIMEOUT, read_body(body, check_length)).await.map_err(|_| {
-        let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-        Error::new(ProblemCode::RequestTimeout, detail)
-    })??;
+    let body = read_body(body, check_length).await?;
     Ok(Admission { check, rule, share, permit, body })
 }
 
@@ -148,13 +148,22 @@ async fn read_body(
     mut check_length: impl FnMut(usize) -> Result<()>,
 ) -> Result<Bytes> {
     let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
-    while let Some(frame) = body.frame().await {
+    let describe_timeout = |_| {
+        let detail = format!(
+            "the body fell {BODY_TIMEOUT:?} behind {MIN_BODY_BYTES_PER_SECOND} bytes per second"
+        );
+        Error::new(ProblemCode::RequestTimeout, detail)
+    };
+    let mut deadline = Instant::now() + BODY_TIMEOUT;
+    while let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(describe_timeout)? {
         let frame = frame.map_err(|error| {
             Error::new(ProblemCode::InvalidRequest, format!("cannot read the body: {error}"))
         })?;
         if let Some(chunk) = frame.data_ref() {
             check_length(bytes.len() + chunk.len())?;
             bytes.extend_from_slice(chunk);
+            deadline += Duration::from_secs(chunk.len() as u64) / MIN_BODY_BYTES_PER_SECOND;
+            deadline = deadline.min(Instant::now() + BODY_TIMEOUT);
         }
     }
     Ok(bytes.into())
@@ -212,6 +221,20 @@ mod tests {
     use std::convert::Infallible;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn body_times_out_only_below_the_minimum_rate() {
+        for (chunk_bytes, interval_seconds, is_read) in
+            [(32_000, 1, true), (8000, 1, false), (2 << 20, 31, false)]
+        {
+            let chunks = futures_util::stream::unfold(0, move |index| async move {
+                tokio::time::sleep(Duration::from_secs(interval_seconds * index.min(1))).await;
+                (index < 100).then(|| (Ok::<_, Infallible>(vec![0_u8; chunk_bytes]), index + 1))
+            });
+            let result = read_body(&mut Body::from_stream(chunks), |_| Ok(())).await;
+            assert_eq!(result.is_ok(), is_read, "{chunk_bytes} bytes every {interval_seconds} s");
+        }
+    }
 
     #[tokio::test]
     async fn body_retains_none_of_its_chunks() {

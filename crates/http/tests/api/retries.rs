@@ -159,3 +159,23 @@ async fn write_succeeds_although_the_round_trip_exceeds_the_liveness_timeout() {
     let client = Client::new(&ClientConfig { timeout, liveness_timeout, ..config }).unwrap();
     client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_hedge_connects_to_a_majority() {
+    let cluster = Cluster::start();
+    let mut config = ClientConfig::from_cluster_file(&cluster.file, "bank-1").unwrap();
+    let listeners = [(); 7].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = listeners.iter().map(|it| format!("https://{}", it.local_addr().unwrap()));
+    config.regions.insert("sg".into(), urls.collect());
+    // Each replica's share of the timeout is 500 ms, so one hedge starts.
+    let client = Client::new(&config).unwrap().with_timeout(Duration::from_millis(3500));
+    tokio::time::timeout(Duration::from_millis(750), client.get_status("sg")).await.unwrap_err();
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for (index, listener) in listeners.iter().enumerate().take(4) {
+        listener.set_nonblocking(true).unwrap();
+        while listener.accept().is_err() {
+            assert!(Instant::now() < deadline, "replica {index} has no connection");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}

@@ -10,6 +10,7 @@ use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{SignedDuration, Timestamp};
+use tokio::sync::RwLock;
 use zledger_client::{
     FeedQuery, StatementQuery,
     api::{
@@ -22,6 +23,8 @@ use super::sender::Lane;
 /// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
 const CONCURRENT_STATEMENT_COUNT: usize = 8;
+/// The first pages of statements are read concurrently, and together fit a slow link.
+const FIRST_PAGE_ITEMS: usize = 32;
 
 #[derive(Args)]
 pub struct SearchArguments {
@@ -76,6 +79,7 @@ pub async fn search_debits<T>(
             progress: &progress,
             max_entry_count: arguments.max_search_entries,
             entry_count: Cell::new(0),
+            link_lock: RwLock::new(()),
         };
         let payers = lane.row_indexes.iter().map(|&index| &transfers[index].debit_account);
         let payers: BTreeSet<_> = payers.collect();
@@ -96,6 +100,8 @@ struct LaneSearch<'a, F> {
     progress: &'a ProgressBar,
     max_entry_count: usize,
     entry_count: Cell<usize>,
+    /// Exclusive while a full page is read, whose timeouts need the whole of a slow link.
+    link_lock: RwLock<()>,
 }
 
 impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
@@ -130,10 +136,18 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
         payer: &AccountId,
         from: Option<Timestamp>,
     ) -> Result<Option<T>> {
-        let (limit, direction) = (Some(MAX_PAGE_ITEMS), Some(Direction::Debit));
+        let (limit, direction) = (Some(FIRST_PAGE_ITEMS), Some(Direction::Debit));
         let mut query = StatementQuery { from, to: None, direction, limit, cursor: None };
         loop {
-            let page = match self.lane.client.get_account_statement(payer, &query).await {
+            let read = self.lane.client.get_account_statement(payer, &query);
+            let result = if query.cursor.is_none() {
+                let _guard = self.link_lock.read().await;
+                read.await
+            } else {
+                let _guard = self.link_lock.write().await;
+                read.await
+            };
+            let page = match result {
                 Err(error) if query.cursor.is_none() && error.has_code(ProblemCode::NotFound) => {
                     return Ok(None);
                 }
@@ -155,7 +169,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
             if found.is_some() || page.next_cursor.is_none() {
                 return Ok(found);
             }
-            query.cursor = page.next_cursor;
+            (query.cursor, query.limit) = (page.next_cursor, Some(MAX_PAGE_ITEMS));
         }
     }
 
