@@ -10,8 +10,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_state::Ledger;
 use zledger_types::{
-    Administration, BankId, BankLimits, Limit, LimitRefusal, LimitStatus, LimitUsage, MemoryStatus,
-    Now, Outcome, Reference, Request, StatusChange, StorageStatus, Transfer,
+    Administration, BankId, BankLimits, IMPORT_MARKER_PREFIX, Limit, LimitRefusal, LimitStatus,
+    LimitUsage, MemoryStatus, Now, Outcome, Reference, Request, StatusChange, StorageStatus,
+    Transfer,
 };
 
 use crate::node::Resource;
@@ -185,7 +186,9 @@ impl Limiter {
             for (request, outcome) in run.iter().zip(&mut outcomes).filter(|it| is_limited(it.0)) {
                 let weight = request.get_weight();
                 write_count += weight;
-                rejection_count += if matches!(outcome, Outcome::Rejected(_)) { weight } else { 0 };
+                if matches!(outcome, Outcome::Rejected(_)) && !is_import_marker(request) {
+                    rejection_count += weight;
+                }
                 disk_bytes += estimate_disk_bytes(request);
             }
             let (bank, state) = (run[0].get_sender(), &mut *self.0.lock());
@@ -282,6 +285,11 @@ impl Limiter {
             memory: state.memory,
         }
     }
+}
+
+fn is_import_marker(request: &Request) -> bool {
+    matches!(request, Request::Transfer(Transfer { deadline_ms: Some(0), reference: Some(it), .. })
+        if it.get_text().starts_with(IMPORT_MARKER_PREFIX))
 }
 
 fn describe_refusal(bank: BankId, usage: LimitUsage, limits: &BankLimits) -> LimitRefusal {

@@ -7,6 +7,7 @@ pub mod accounts;
 mod amount;
 mod derived_ids;
 mod earlier_debits;
+mod encodings;
 mod label_spellings;
 mod labels;
 mod markers;

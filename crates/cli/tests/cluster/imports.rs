@@ -167,6 +167,11 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
         ("reference,amount", "3,400.75"),
         ("amount,reference", "3,400.75 S$"),
         ("amount,reference", "34,75 kr"),
+        ("amount,reference", "1,250.50 S$ (9% GST)"),
+        ("amount,reference", "1,250 incl. VAT"),
+        ("amount,reference", "1,250 19% VAT"),
+        ("amount,reference", "1,250(9%)"),
+        ("amount,reference", "12,50 inkl. MwSt"),
         ("reference,amount", "\u{20ac}3,400.75"),
     ] {
         assert_failure(&import(columns, cells, &[]), "line 2: the amount is ambiguous");
@@ -175,7 +180,8 @@ async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
         ("\"3,400.75\",", &[][..], "3400.75"),
         ("\"3\",400", &[], "3.00"),
         ("3,4711", &[], "3.00"),
-        ("3,12 High Street", &[], "3.00"),
+        ("3,12/2027", &[], "3.00"),
+        ("3,12 High Street", &["--no-omitted-cells"], "3.00"),
         ("3.50,400", &[], "3.50"),
         ("3,400", &["--no-omitted-cells"], "3.00"),
     ] {
@@ -420,4 +426,60 @@ async fn marker_waits_at_a_rate_limit_for_longer_than_the_timeout() {
     let file = create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,"));
     let path = file.path().display();
     cluster.run_text(&format!("transfer import {path} --label a --timeout 10")).await;
+}
+
+#[tokio::test]
+async fn markers_do_not_use_the_rejection_limit() {
+    let cluster = start_funded_cluster().await;
+    cluster
+        .run_text("admin limits set --bank 1 --rejections-per-second 0 --rejection-burst 2")
+        .await;
+    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,,", &[]).status.success());
+    cluster.run_text("transfer send sg:1:1 sg:2:1 1 JPY --timeout 50").await;
+}
+
+#[tokio::test]
+async fn file_that_was_read_in_another_encoding_is_not_paid_again() {
+    let cluster = start_funded_cluster().await;
+    for (amount, reference, encoding, wrong_encoding) in [
+        (1, "三月工資", encoding_rs::BIG5, "windows-1252"),
+        (10, "給与サンプル", encoding_rs::SHIFT_JIS, "windows-1252"),
+        (100, "三月工资", encoding_rs::UTF_8, "gbk"),
+    ] {
+        let text = format!("{HEADER}sg:1:1,sg:2:1,{amount},JPY,{reference}\n");
+        let import = |name| {
+            run_import(&cluster, "transfer", encoding.encode(&text).0, &["--encoding", name])
+        };
+        assert!(import(wrong_encoding).status.success());
+        assert_failure(&import(encoding.name()), "line 2 equals transfer");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0));
+}
+
+#[tokio::test]
+async fn special_casing_or_an_ignorable_character_makes_no_new_label() {
+    let cluster = start_funded_cluster().await;
+    let pairs = [
+        ("Außen", "AUSSEN"),
+        ("μισθος", "ΜΙΣΘΟΣ"),
+        ("kasım", "KASIM"),
+        ("ekim", "EKİM"),
+        ("a", "a\u{fe0f}"),
+        ("b\u{e0101}c", "bc\u{61c}"),
+    ];
+    for (left, right) in pairs {
+        for (number, first, second) in [(1, left, right), (2, right, left)] {
+            let import = |label| {
+                run_import_on_new_machine(
+                    &cluster,
+                    "sg:1:1,sg:2:1,1,JPY,,",
+                    &["--label", &format!("{label}-{number}")],
+                )
+            };
+            assert!(import(first).status.success());
+            assert_failure(&import(second), "another spelling");
+            assert!(import(first).status.success());
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2 * pairs.len() as u64, 0));
 }

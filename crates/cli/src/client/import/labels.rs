@@ -3,7 +3,8 @@
 //! A row's id depends on its content, so an edited row is a new payment, and only the user knows
 //! whether it replaces one that was paid. An import therefore first sends a marker to each of its
 //! banks and regions, whose id is derived from the label and whose note has digests of the file and
-//! of the label's spelling. Of two concurrent imports, only one can record that id.
+//! of the label's spelling. Of two concurrent imports, only one can record that id. A label
+//! whose folded form differs from its normalized one also has a marker under the folded form.
 
 use std::{
     cell::LazyCell,
@@ -23,7 +24,9 @@ use super::{
     Rows,
     derived_ids::compute_id,
     earlier_debits::{Debit, SearchScope, search_debits},
-    label_spellings::{list_likely_spellings, normalize_label},
+    label_spellings::{
+        fold_label, list_likely_spellings, list_other_marker_names, normalize_label,
+    },
     markers::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
@@ -62,6 +65,7 @@ struct Markers {
     count: u64,
     is_last_of_this_file: bool,
     has_other_spelling: bool,
+    lacks_folded_marker: bool,
     /// The height of the first marker that does not say how the label was spelled.
     unknown_spelling_height: Option<u64>,
 }
@@ -143,11 +147,17 @@ impl<'a> LabeledImport<'a> {
             }
         }
         let note = [&self.file_note, SPELLING_SEPARATOR, &self.spelling_digest].concat();
-        let pairs = lanes.iter().zip(&markers).filter(|(_, old)| !old.is_last_of_this_file);
-        let markers = pairs.map(|(lane, old)| {
-            (lane, build_marker(lane, self.compute_marker_id(old.count), &note))
-        });
-        Ok(NewMarkers { markers: markers.collect(), requires_new_label })
+        let mut new_markers = Vec::new();
+        for (lane, old) in lanes.iter().zip(&markers) {
+            let ids = [
+                old.lacks_folded_marker
+                    .then(|| compute_marker_id(MARKER_DOMAIN, 0, &fold_label(self.label))),
+                (!old.is_last_of_this_file).then(|| self.compute_marker_id(old.count)),
+            ];
+            new_markers
+                .extend(ids.into_iter().flatten().map(|id| (lane, build_marker(lane, id, &note))));
+        }
+        Ok(NewMarkers { markers: new_markers, requires_new_label })
     }
 
     /// Sends the markers in one order, so that two imports with the same regions do not both fail.
@@ -189,12 +199,26 @@ impl<'a> LabeledImport<'a> {
         )
     }
 
-    /// All spellings of a label share their markers.
     fn compute_marker_id(&self, number: u64) -> Uuid {
         compute_marker_id(MARKER_DOMAIN, number, &normalize_label(self.label))
     }
 
     async fn read_markers(&self, client: &Client, region: &str) -> Result<Markers> {
+        let mut markers = self.read_numbered_markers(client, region).await?;
+        let (names, folded) = (list_other_marker_names(self.label), fold_label(self.label));
+        let ids: Vec<_> = names.iter().map(|it| compute_marker_id(MARKER_DOMAIN, 0, it)).collect();
+        for (name, marker) in names.iter().zip(lookup_sent_transfers(client, region, &ids).await?) {
+            match marker {
+                Some(it) => {
+                    markers.has_other_spelling |= !get_note(&it).ends_with(&self.spelling_digest)
+                }
+                None => markers.lacks_folded_marker |= *name == folded,
+            }
+        }
+        Ok(markers)
+    }
+
+    async fn read_numbered_markers(&self, client: &Client, region: &str) -> Result<Markers> {
         let mut markers = Markers::default();
         loop {
             let numbers = markers.count..markers.count + MARKERS_PER_LOOKUP;
@@ -224,7 +248,7 @@ impl<'a> LabeledImport<'a> {
         let mut errors = BTreeMap::new();
         for (region, result) in join_all(searches).await {
             match result {
-                Ok(markers) if markers.count > 0 => return Ok(true),
+                Ok(markers) if markers.count > 0 || markers.has_other_spelling => return Ok(true),
                 Ok(_) => {}
                 Err(error) => _ = errors.insert(region, error),
             }

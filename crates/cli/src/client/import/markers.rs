@@ -9,12 +9,12 @@ use zledger_client::{
     Error,
     api::{AccountId, ProblemCode, Transfer, TransferRequest, Uuid},
 };
+use zledger_types::IMPORT_MARKER_PREFIX;
 
 use super::sender::Lane;
 
 /// The two highest account numbers. If they exist, the marker's deadline still rejects it.
 const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999];
-const REFERENCE_PREFIX: &str = "zledger import marker, not a payment; ";
 
 /// Changing what is hashed would hide the earlier markers.
 pub fn compute_marker_id(domain: &str, number: u64, name: &str) -> Uuid {
@@ -44,13 +44,13 @@ pub fn build_marker(lane: &Lane, id: Uuid, note: &str) -> TransferRequest {
         credit_account,
         amount: "0.01".into(),
         currency: "EUR".into(),
-        reference: Some(format!("{REFERENCE_PREFIX}{note}")),
+        reference: Some(format!("{IMPORT_MARKER_PREFIX}{note}")),
         deadline: Some(Timestamp::UNIX_EPOCH),
     }
 }
 
 pub fn get_note(marker: &Transfer) -> &str {
-    marker.reference.as_deref().and_then(|it| it.strip_prefix(REFERENCE_PREFIX)).unwrap_or("")
+    marker.reference.as_deref().and_then(|it| it.strip_prefix(IMPORT_MARKER_PREFIX)).unwrap_or("")
 }
 
 /// Returns false if another marker has the id.

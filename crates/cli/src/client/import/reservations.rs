@@ -5,12 +5,16 @@
 //! fails if another import came in between. The *release* of that reservation is the last item of its
 //! last batch, and so follows every row even if the import is killed while that batch is in flight.
 //! Both are markers. An import waits for an open reservation only if their rows can overlap.
+//!
+//! An import with `--allow-new-rows` stops waiting, and records a *revocation* under the id of the
+//! release. That does not stop the other import, so the reservation blocks all checked files until it
+//! has a *late release*.
 
-use std::time::Duration;
+use std::{collections::HashSet, ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep};
-use zledger_client::api::{Position, Transfer, TransferRequest, Uuid};
+use zledger_client::api::{MAX_BATCH_ITEMS, Position, Transfer, TransferRequest, Uuid};
 
 use super::{
     markers::{
@@ -18,12 +22,16 @@ use super::{
         record_marker,
     },
     sender::{Lane, lookup_sent_transfers},
+    transfers::Arguments,
 };
 
 const RESERVATION_DOMAIN: &str = "zledger import reservation 1";
 const RELEASE_DOMAIN: &str = "zledger import release 1";
-/// Only this many of the latest reservations can be open.
-const WINDOW_LENGTH: u64 = 16;
+const LATE_RELEASE_DOMAIN: &str = "zledger import late release 1";
+const RELEASE_NOTE: &str = "end";
+const REVOCATION_NOTE: &str = "revoked";
+/// The window has this many of the latest reservations, and extends to the oldest open one.
+const MIN_WINDOW_LENGTH: u64 = 16;
 /// Each lookup of the search for the latest reservation narrows its range by this factor.
 const SEARCH_FANOUT: u64 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -59,20 +67,25 @@ impl Claim {
             && self.payment_filter & other.payment_filter != 0
     }
 
-    fn format_note(&self) -> String {
+    /// `open_distance` is the reservation's number minus that of the oldest open one.
+    fn format_note(&self, open_distance: u64) -> String {
         let Self { run_id, file_digest, payer_filter, payment_filter } = self;
-        format!("start {run_id:x} {file_digest:x} {payer_filter:x} {payment_filter:x}")
+        format!(
+            "start {run_id:x} {file_digest:x} {payer_filter:x} {payment_filter:x} {open_distance:x}"
+        )
     }
 
-    fn parse_note(note: &str) -> Option<Self> {
+    /// Also returns the `open_distance`.
+    fn parse_note(note: &str) -> Option<(Self, u64)> {
         let mut fields = note.strip_prefix("start ")?.split(' ');
         let mut parse_field = || u128::from_str_radix(fields.next()?, 16).ok();
-        Some(Self {
+        let claim = Self {
             run_id: parse_field()?.try_into().ok()?,
             file_digest: parse_field()?.try_into().ok()?,
             payer_filter: parse_field()?.try_into().ok()?,
             payment_filter: parse_field()?,
-        })
+        };
+        Some((claim, parse_field()?.try_into().ok()?))
     }
 }
 
@@ -82,20 +95,22 @@ struct Reservation {
     claim: Claim,
     /// It has no release, and no later reservation of the same rows replaces it.
     is_open: bool,
+    is_revoked: bool,
+    /// No reservation below this number was open when this one was recorded.
+    min_open_number: u64,
 }
 
 /// One import's view of the latest reservations of a lane.
 pub struct Reservations<'a> {
     pub lane: &'a Lane,
     claim: Claim,
-    /// Whether every run with the same rows makes the same payments.
-    is_resumed: bool,
+    arguments: &'a Arguments,
     window: Vec<Reservation>,
 }
 
 impl<'a> Reservations<'a> {
-    pub fn new(lane: &'a Lane, claim: Claim, is_resumed: bool) -> Self {
-        Self { lane, claim, is_resumed, window: Vec::new() }
+    pub fn new(lane: &'a Lane, claim: Claim, arguments: &'a Arguments) -> Self {
+        Self { lane, claim, arguments, window: Vec::new() }
     }
 
     /// Reads the reservations until none blocks this import, or the client's timeout has passed.
@@ -120,12 +135,17 @@ impl<'a> Reservations<'a> {
     }
 
     /// Returns whether a run with another id may have sent the row at `position`.
-    pub fn is_from_other_run(&self, position: &Position) -> bool {
+    pub async fn is_from_other_run(&mut self, position: &Position) -> Result<bool> {
         let get_key = |position: &Position| (position.height, position.index);
-        let mut earlier = self.window.iter().filter(|it| get_key(&it.position) < get_key(position));
-        match earlier.rfind(|it| it.claim.may_overlap(&self.claim)) {
-            Some(reservation) => reservation.claim.run_id != self.claim.run_id,
-            None => self.get_next_number() > WINDOW_LENGTH,
+        loop {
+            let count = self.window.partition_point(|it| get_key(&it.position) < get_key(position));
+            let mut earlier = self.window[..count].iter();
+            if let Some(reservation) = earlier.rfind(|it| it.claim.may_overlap(&self.claim)) {
+                return Ok(reservation.claim.run_id != self.claim.run_id);
+            }
+            // Release 0.2.0 sent its rows without a reservation.
+            let Some(end @ 1..) = self.window.first().map(|it| it.number) else { return Ok(false) };
+            self.prepend_reservations(end.saturating_sub(self.window.len() as u64)..end).await?;
         }
     }
 
@@ -133,22 +153,28 @@ impl<'a> Reservations<'a> {
     /// overlapping import may have sent rows since the last read.
     pub async fn reserve_rows(&mut self) -> Result<bool> {
         for blocker in self.list_blockers() {
-            let id = compute_marker_id(RELEASE_DOMAIN, blocker.number, "");
-            if !record_marker(self.lane, &build_marker(self.lane, id, "revoked")).await? {
+            let number = blocker.number;
+            if !self.record_note(RELEASE_DOMAIN, number, REVOCATION_NOTE).await? {
+                return Ok(false);
+            }
+            if self.arguments.abandon_unfinished
+                && !self.record_note(LATE_RELEASE_DOMAIN, number, "abandoned").await?
+            {
                 return Ok(false);
             }
         }
         let first_number = self.get_next_number();
         loop {
-            let id = compute_marker_id(RESERVATION_DOMAIN, self.get_next_number(), "");
-            let marker = build_marker(self.lane, id, &self.claim.format_note());
-            if record_marker(self.lane, &marker).await? {
+            let number = self.get_next_number();
+            let oldest_open = self.window.iter().find(|it| it.is_open);
+            let note = self.claim.format_note(oldest_open.map_or(0, |it| number - it.number));
+            if self.record_note(RESERVATION_DOMAIN, number, &note).await? {
                 return Ok(true);
             }
             self.read_window().await?;
             let mut later = self.window.iter().filter(|it| it.number >= first_number);
             if self.is_blocked()
-                || self.get_next_number() > first_number + WINDOW_LENGTH
+                || self.get_next_number() > first_number + MIN_WINDOW_LENGTH
                 || later.any(|it| it.claim.may_overlap(&self.claim))
             {
                 return Ok(false);
@@ -159,30 +185,41 @@ impl<'a> Reservations<'a> {
     /// Builds the release of the reservation that [`Self::reserve_rows`] has recorded.
     pub fn build_release(&self) -> TransferRequest {
         let id = compute_marker_id(RELEASE_DOMAIN, self.get_next_number(), "");
-        build_marker(self.lane, id, "end")
+        build_marker(self.lane, id, RELEASE_NOTE)
     }
 
-    /// Releases the reservation of a run that stops with none of its rows in flight. It stays open
-    /// if it also stands for an earlier run, whose rows can still arrive.
-    pub async fn release_early(&self) -> Result<()> {
-        if !self.window.iter().any(|it| it.is_open && self.is_continuation_of(&it.claim)) {
-            record_marker(self.lane, &self.build_release()).await?;
+    /// Releases the reservation of a run that has no row in flight, and whose last batch recorded no
+    /// release. It stays open if it also stands for an earlier run, whose rows can still arrive,
+    /// unless this run `is_complete`: each of the rows is recorded.
+    pub async fn release_rows(&self, is_complete: bool) -> Result<()> {
+        let has_same_rows = |it: &Reservation| it.claim.file_digest == self.claim.file_digest;
+        let number = self.get_next_number();
+        if (is_complete || !self.window.iter().any(|it| it.is_open && has_same_rows(it)))
+            && !self.record_note(RELEASE_DOMAIN, number, RELEASE_NOTE).await?
+        {
+            self.record_note(LATE_RELEASE_DOMAIN, number, RELEASE_NOTE).await?;
         }
         Ok(())
     }
 
-    fn is_continuation_of(&self, other: &Claim) -> bool {
-        other.file_digest == self.claim.file_digest
-            && (self.is_resumed || other.run_id == self.claim.run_id)
+    /// Returns false if the marker exists with another note.
+    async fn record_note(&self, domain: &str, number: u64, note: &str) -> Result<bool> {
+        let marker = build_marker(self.lane, compute_marker_id(domain, number, ""), note);
+        Ok(record_marker(self.lane, &marker).await?)
     }
 
-    /// An open reservation also blocks the one that would move it out of the window.
+    fn is_continuation_of(&self, other: &Claim) -> bool {
+        other.file_digest == self.claim.file_digest
+            && (self.arguments.resume || other.run_id == self.claim.run_id)
+    }
+
     fn list_blockers(&self) -> impl Iterator<Item = &Reservation> {
-        self.window.iter().filter(|it| {
-            let is_oldest = it.number + WINDOW_LENGTH == self.get_next_number();
+        let skips_revoked = self.arguments.allow_new_rows && !self.arguments.abandon_unfinished;
+        self.window.iter().filter(move |it| {
             it.is_open
+                && !(it.is_revoked && skips_revoked)
                 && !self.is_continuation_of(&it.claim)
-                && (is_oldest || it.claim.may_overlap(&self.claim))
+                && it.claim.may_overlap(&self.claim)
         })
     }
 
@@ -192,18 +229,42 @@ impl<'a> Reservations<'a> {
 
     async fn read_window(&mut self) -> Result<()> {
         let count = self.count_reservations().await?;
-        let numbers = count.saturating_sub(WINDOW_LENGTH)..count;
+        let start = count.saturating_sub(MIN_WINDOW_LENGTH);
+        self.window.clear();
+        self.prepend_reservations(start..count).await?;
+        let min_open_number = self.window.last().map_or(0, |it| it.min_open_number);
+        self.prepend_reservations(min_open_number..start).await
+    }
+
+    /// Reads the reservations with `numbers`, which end where the window starts.
+    async fn prepend_reservations(&mut self, numbers: Range<u64>) -> Result<()> {
         let markers = self.lookup_markers(RESERVATION_DOMAIN, numbers.clone()).await?;
         let releases = self.lookup_markers(RELEASE_DOMAIN, numbers.clone()).await?;
-        self.window.clear();
+        let mut reservations = Vec::new();
         for ((number, marker), release) in numbers.zip(markers).zip(releases) {
-            let (claim, position) = marker
+            let ((claim, open_distance), position) = marker
                 .and_then(|marker| Some((Claim::parse_note(get_note(&marker))?, marker.position)))
                 .with_context(|| format!("the marker of import {number} is missing or invalid"))?;
-            for earlier in &mut self.window {
-                earlier.is_open &= earlier.claim.file_digest != claim.file_digest;
-            }
-            self.window.push(Reservation { number, position, claim, is_open: release.is_none() });
+            let is_revoked = release.as_ref().is_some_and(|it| get_note(it) == REVOCATION_NOTE);
+            reservations.push(Reservation {
+                number,
+                position,
+                claim,
+                is_open: release.is_none(),
+                is_revoked,
+                min_open_number: number.saturating_sub(open_distance),
+            });
+        }
+        let revoked: Vec<_> = reservations.iter_mut().filter(|it| it.is_revoked).collect();
+        let late_releases =
+            self.lookup_markers(LATE_RELEASE_DOMAIN, revoked.iter().map(|it| it.number)).await?;
+        for (reservation, late_release) in revoked.into_iter().zip(late_releases) {
+            reservation.is_open = late_release.is_none();
+        }
+        self.window.splice(..0, reservations);
+        let mut later_digests = HashSet::new();
+        for reservation in self.window.iter_mut().rev() {
+            reservation.is_open &= later_digests.insert(reservation.claim.file_digest);
         }
         Ok(())
     }
@@ -229,6 +290,10 @@ impl<'a> Reservations<'a> {
         numbers: impl Iterator<Item = u64>,
     ) -> Result<Vec<Option<Transfer>>> {
         let ids: Vec<Uuid> = numbers.map(|number| compute_marker_id(domain, number, "")).collect();
-        Ok(lookup_sent_transfers(&self.lane.client, &self.lane.region, &ids).await?)
+        let mut markers = Vec::new();
+        for ids in ids.chunks(MAX_BATCH_ITEMS) {
+            markers.extend(lookup_sent_transfers(&self.lane.client, &self.lane.region, ids).await?);
+        }
+        Ok(markers)
     }
 }

@@ -1,7 +1,8 @@
 //! Finds the row that an earlier debit equals, but for the spelling of its reference.
 //!
 //! Saving a file in another encoding or letter case keeps its ASCII letters and digits. Any other
-//! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`.
+//! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`. Reading it in
+//! another encoding can change any of them, and keeps its bytes.
 
 use std::{
     collections::HashSet,
@@ -11,7 +12,7 @@ use std::{
 use unicode_normalization::UnicodeNormalization;
 use zledger_client::api::TransferRequest;
 
-use super::earlier_debits::Debit;
+use super::{earlier_debits::Debit, encodings::list_encoded_forms};
 
 /// A wrong decoder makes one character of each byte of a UTF-8 sequence.
 const MAX_REPLACEMENT_LENGTH: usize = 4;
@@ -24,6 +25,8 @@ type Payment<'a> = [&'a str; 3];
 enum Key {
     Folded(String),
     Digits { digits: String, is_ascii: bool },
+    NotAscii,
+    Encoded(Vec<u8>),
 }
 
 /// An index of some of a file's rows.
@@ -47,7 +50,12 @@ impl<'a> SimilarRows<'a> {
             let (payment, reference) = split_row(&rows[index]);
             let (digits, is_ascii) = (list_digits(reference), reference.is_ascii());
             let keys = [Key::Folded(fold_reference(reference)), Key::Digits { digits, is_ascii }];
-            entries.extend(keys.map(|key| (hasher.hash_one((payment, key)), index)));
+            let mut keys = Vec::from(keys);
+            if !is_ascii {
+                keys.push(Key::NotAscii);
+                keys.extend(list_encoded_forms(reference).into_iter().map(Key::Encoded));
+            }
+            entries.extend(keys.into_iter().map(|key| (hasher.hash_one((payment, key)), index)));
         }
         entries.sort_unstable();
         Self { rows, distrusts_all_scripts, hasher, entries }
@@ -61,15 +69,30 @@ impl<'a> SimilarRows<'a> {
         // Two ASCII references are similar only if they fold to the same text.
         let keys = [Key::Folded(fold_reference(reference)), build_key(false)];
         let keys = keys.into_iter().chain((!reference.is_ascii()).then(|| build_key(true)));
-        let entries = keys.flat_map(|key| {
-            let hash = self.hasher.hash_one((payment, key));
-            let start = self.entries.partition_point(|entry| entry.0 < hash);
-            self.entries[start..].iter().take_while(move |entry| entry.0 == hash)
-        });
-        entries.map(|&(_, index)| index).find(|&index| {
-            let (row_payment, row_reference) = split_row(&self.rows[index]);
-            row_payment == payment
-                && are_similar(reference, row_reference, self.distrusts_all_scripts)
+        let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
+        let similar =
+            candidates.find(|(_, it)| are_similar(reference, it, self.distrusts_all_scripts));
+        similar.map(|(index, _)| index).or_else(|| self.find_same_bytes(payment, reference))
+    }
+
+    fn find_same_bytes(&self, payment: Payment, reference: &str) -> Option<usize> {
+        if reference.is_ascii() || self.list_candidates(payment, Key::NotAscii).next().is_none() {
+            return None;
+        }
+        list_encoded_forms(reference).into_iter().find_map(|form| {
+            let mut candidates = self.list_candidates(payment, Key::Encoded(form.clone()));
+            Some(candidates.find(|(_, it)| list_encoded_forms(it).contains(&form))?.0)
+        })
+    }
+
+    /// Returns the index and reference of each row of `payment` that has the hash of `key`.
+    fn list_candidates(&self, payment: Payment, key: Key) -> impl Iterator<Item = (usize, &str)> {
+        let hash = self.hasher.hash_one((payment, key));
+        let start = self.entries.partition_point(|entry| entry.0 < hash);
+        let entries = self.entries[start..].iter().take_while(move |entry| entry.0 == hash);
+        entries.filter_map(move |&(_, index)| {
+            let (row_payment, reference) = split_row(&self.rows[index]);
+            (row_payment == payment).then_some((index, reference))
         })
     }
 }

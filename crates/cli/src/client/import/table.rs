@@ -79,13 +79,15 @@ impl<'a, const N: usize> Table<'a, N> {
     }
 
     /// Calls `visit` with a row's cells and with the text of its cell in `column_index` joined to
-    /// either neighbor, if no quotation mark separates the two.
+    /// either neighbor, if only a comma separates the two.
     pub fn visit_unquoted_pairs(
         &self,
         column_index: usize,
         mut visit: impl FnMut([&str; N], &str) -> Result<()>,
     ) -> Result<()> {
-        let Some(index) = self.indexes[column_index] else { return Ok(()) };
+        let Some(index) = self.indexes[column_index].filter(|_| self.delimiter == b',') else {
+            return Ok(());
+        };
         let delimiter = char::from(self.delimiter);
         self.visit_records(|_, record, text| {
             for left_index in index.saturating_sub(1)..=index {

@@ -51,6 +51,10 @@ pub struct Arguments {
     /// ones or may be in an unfinished import, are further payments
     #[arg(long)]
     pub(super) allow_new_rows: bool,
+    /// Without an id column or a label: the unfinished imports that block this file have stopped,
+    /// and none of their requests can still arrive
+    #[arg(long, conflicts_with = "label")]
+    pub(super) abandon_unfinished: bool,
     /// With a label: do not ask this region whether the label was used for its accounts; can be
     /// repeated
     #[arg(long, value_name = "NAME", requires = "label")]

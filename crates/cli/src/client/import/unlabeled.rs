@@ -1,8 +1,10 @@
 //! The steps of an import that has neither ids nor a label.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use zledger_client::api::TransferRequest;
+use zledger_client::api::{Position, TransferRequest};
 
 use super::{
     Rows,
@@ -29,7 +31,7 @@ impl<'a> UnlabeledImport<'a> {
         marker: UnfinishedMarker,
     ) -> Self {
         let reservations = sender.list_lanes().iter().map(|lane| {
-            Reservations::new(lane, Claim::new(marker.run_id, lane, &rows.items), arguments.resume)
+            Reservations::new(lane, Claim::new(marker.run_id, lane, &rows.items), arguments)
         });
         Self { arguments, sender, rows, reservations: reservations.collect(), marker }
     }
@@ -40,11 +42,9 @@ impl<'a> UnlabeledImport<'a> {
         try_join_all(waits).await.context("nothing was sent")?;
         let recorded = self.sender.find_recorded_rows().await.context("nothing was sent")?;
         let recorded_indexes: Vec<_> = recorded.keys().copied().collect();
-        let has_row_of_other_run = self.reservations.iter().any(|it| {
-            let mut positions = it.lane.row_indexes.iter().filter_map(|index| recorded.get(index));
-            positions.any(|position| !self.marker.is_continued || it.is_from_other_run(position))
-        });
-        if has_row_of_other_run && !self.arguments.resume {
+        if !self.arguments.resume
+            && self.has_row_of_other_run(&recorded).await.context("nothing was sent")?
+        {
             check_rows_are_new(self.rows, &recorded_indexes)?;
         }
         if self.arguments.allow_new_rows {
@@ -60,17 +60,31 @@ impl<'a> UnlabeledImport<'a> {
         )
         .await?;
         if let Some(Reservations { lane, .. }) = self.reservations.iter().find(|it| it.is_blocked())
+            && !self.arguments.abandon_unfinished
         {
             bail!(
                 "another import of bank {} in {} is unfinished, and can still pay rows of this \
                  file; nothing was sent.\n  \
                  Wait for it, or finish it by importing its file with --resume.\n  \
-                 If it has stopped and none of its requests can still arrive, pass --allow-new-rows.",
+                 If it has stopped and none of its requests can still arrive, pass \
+                 --abandon-unfinished.",
                 lane.bank,
                 lane.region
             );
         }
         Ok(())
+    }
+
+    /// `recorded` has the positions of the recorded rows, by their indexes.
+    async fn has_row_of_other_run(&mut self, recorded: &BTreeMap<usize, Position>) -> Result<bool> {
+        for reservations in &mut self.reservations {
+            for position in reservations.lane.row_indexes.iter().filter_map(|it| recorded.get(it)) {
+                if !self.marker.is_continued || reservations.is_from_other_run(position).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Reserves every lane, and repeats the check whenever another import comes first. Returns the
@@ -89,7 +103,7 @@ impl<'a> UnlabeledImport<'a> {
             let result = self.reservations[index].reserve_rows().await;
             if !matches!(result, Ok(true)) {
                 let reserved = self.reservations[..index].iter();
-                let released = try_join_all(reserved.map(Reservations::release_early)).await;
+                let released = try_join_all(reserved.map(|it| it.release_rows(false))).await;
                 return result.and(released).map(|_| false);
             }
         }
@@ -103,10 +117,11 @@ impl<'a> UnlabeledImport<'a> {
         release_results: &[RowResult],
     ) -> Result<()> {
         for (reservations, release_result) in self.reservations.iter().zip(release_results) {
-            let is_in_flight = |&index: &usize| matches!(results[index], RowResult::Unknown(_));
-            if !release_result.is_definite()
-                && !reservations.lane.row_indexes.iter().any(is_in_flight)
-                && let Err(error) = reservations.release_early().await
+            let mut lane_results = reservations.lane.row_indexes.iter().map(|&it| &results[it]);
+            if !matches!(release_result, RowResult::Recorded(..))
+                && !lane_results.clone().any(|it| matches!(it, RowResult::Unknown(_)))
+                && let Err(error) =
+                    reservations.release_rows(lane_results.all(RowResult::is_definite)).await
             {
                 eprintln!("warning: cannot record the end of this import: {error}");
             }
@@ -116,8 +131,8 @@ impl<'a> UnlabeledImport<'a> {
         }
         ensure!(
             !release_results.iter().any(|result| matches!(result, RowResult::Conflict)),
-            "an import with --allow-new-rows ran at the same time; a row that both files have was \
-             paid only once"
+            "an import with --allow-new-rows or --abandon-unfinished ran at the same time; a row \
+             that both files have was paid only once, or twice if they spell it differently"
         );
         Ok(())
     }

@@ -189,13 +189,55 @@ async fn killed_import_is_not_forgotten_after_many_others() {
     let original = format_invoices("sg:2:1", 2998);
     kill_import_in_flight(&cluster, &original).await;
     let format_row = |number| format!("sg:1:1,sg:2:2,1,JPY,{number},");
-    for number in 1..16 {
+    for number in 1..20 {
         assert!(run_import_on_new_machine(&cluster, &format_row(number), &[]).status.success());
     }
-    assert_blocked(&cluster, &format_row(16)).await;
+    assert_blocked(&cluster, &format_invoices("sg:2:1", 2999)).await;
     assert!(run_import_on_new_machine(&cluster, &original, &["--resume"]).status.success());
-    for number in 16..19 {
+    for number in 20..23 {
         assert!(run_import_on_new_machine(&cluster, &format_row(number), &[]).status.success());
     }
-    assert_eq!(cluster.get_balances("sg:2:2").await, (18, 0));
+    assert_eq!(cluster.get_balances("sg:2:2").await, (22, 0));
+    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,new,", &[]).status.success());
+}
+
+/// Imports `row` behind an unfinished import. The timeout is short, so failures are retried.
+async fn import_after_wait(cluster: &TestCluster, row: &str, option: &str) {
+    let file = create_file(add_header(row));
+    let command = format!("transfer import {} {option} --timeout 2", file.path().display());
+    wait_until("the file is imported", async || {
+        run_command(cluster.get_directory(), &command).await.status.success()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn revoked_import_blocks_checked_files_until_it_is_abandoned() {
+    let cluster = start_funded_cluster().await;
+    kill_import_in_flight(&cluster, &format_invoices("sg:2:1", 2998)).await;
+    import_after_wait(&cluster, "sg:1:1,sg:2:1,1,JPY,a,", "--allow-new-rows").await;
+    assert_blocked(&cluster, "sg:1:1,sg:2:1,1,JPY,INVOICE 7,").await;
+    import_after_wait(&cluster, "sg:1:1,sg:2:1,1,JPY,b,", "--abandon-unfinished").await;
+    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,c,", &[]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3, 0));
+}
+
+#[tokio::test]
+async fn unfinished_import_continues_after_many_others() {
+    let cluster = start_funded_cluster().await;
+    cluster.open_account("sg:2:2", 0).await;
+    let original = add_header(&format_invoices("sg:2:1", 2998));
+    // The import pays its rows, and stops because it cannot write their results.
+    let file = create_file(&original);
+    let mut command = cluster.build_command(&["transfer", "import", file.path().to_str().unwrap()]);
+    let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert_failure(&command.stdout(full_device).output().unwrap(), "cannot write the results");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
+    for number in 0..35 {
+        let row = format!("sg:1:1,sg:2:2,1,JPY,{number},");
+        assert!(run_import_on_new_machine(&cluster, &row, &[]).status.success());
+    }
+    let output = run_import(&cluster, "transfer", &original, &[]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
 }

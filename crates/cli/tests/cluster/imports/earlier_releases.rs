@@ -19,6 +19,19 @@ async fn pay_row_without_marker(cluster: &TestCluster, label: &str) {
     cluster.send_transfer(&TransferRequest { id, ..build_transfer("sg:1:71", "sg:2:71", 1) }).await;
 }
 
+/// Sends the marker of release 0.2.0 for a file whose only row has `row_id`.
+async fn send_marker_without_spelling(cluster: &TestCluster, normalized_label: &str, row_id: Uuid) {
+    let digest =
+        Sha256::digest(format!("zledger import label 1\0\0\0\0\0\0\0\0{normalized_label}"));
+    let file_digest = hex::encode(&Sha256::digest(row_id)[..16]);
+    let marker = TransferRequest {
+        id: Uuid::new_v8(*digest.first_chunk().unwrap()),
+        reference: Some(format!("zledger import marker, not a payment; file {file_digest}")),
+        ..build_transfer("sg:1:99999999999998", "sg:1:99999999999999", 1)
+    };
+    cluster.send_transfer(&marker).await;
+}
+
 #[tokio::test]
 async fn label_that_was_used_without_a_marker_is_found() {
     let cluster = start_set("0.1.0", |_| ()).await;
@@ -78,18 +91,33 @@ async fn spelling_is_checked_although_the_marker_lacks_it() {
     let output = import(ROW, &["--label=w A g E s", "--dry-run", "--json"]);
     let id: Uuid = list_members(&output, "id")[0].as_str().unwrap().parse().unwrap();
     // Release 0.2.0 sent this marker, and then the row.
-    let digest = Sha256::digest(b"zledger import label 1\0\0\0\0\0\0\0\0wages");
-    let file_digest = hex::encode(&Sha256::digest(id)[..16]);
-    let marker = TransferRequest {
-        id: Uuid::new_v8(*digest.first_chunk().unwrap()),
-        reference: Some(format!("zledger import marker, not a payment; file {file_digest}")),
-        ..build_transfer("sg:1:99999999999998", "sg:1:99999999999999", 1)
-    };
-    cluster.send_transfer(&marker).await;
+    send_marker_without_spelling(&cluster, "wages", id).await;
     cluster.send_transfer(&TransferRequest { id, ..build_transfer("sg:1:71", "sg:2:71", 1) }).await;
 
     let extended = format!("{ROW}sg:1:71,sg:2:71,10,JPY,,\n");
     assert_failure(&import(&extended, &["--label=wages", "--allow-new-rows"]), "another spelling");
     assert!(import(&extended, &["--label=w A g E s", "--allow-new-rows"]).status.success());
     assert_eq!(cluster.get_balances("sg:2:71").await, (11, 0));
+}
+
+#[tokio::test]
+async fn marker_of_an_unfolded_label_is_found() {
+    let cluster = start_funded_cluster().await;
+    for (normalized, label) in
+        [("außen", "AUSSEN"), ("μισθος", "ΜΙΣΘΟΣ"), ("wages\u{fe0f}", "Wages")]
+    {
+        send_marker_without_spelling(&cluster, normalized, Uuid::nil()).await;
+        let output = run_import_on_new_machine(&cluster, ROW, &["--label", label, "--dry-run"]);
+        assert_failure(&output, "another spelling");
+    }
+}
+
+/// Release 0.2.0 hashed most invisible characters into a marker's id, and they cannot all be tried.
+#[tokio::test]
+#[should_panic(expected = "the label counts as new")]
+async fn marker_of_an_unfolded_label_is_found_with_any_invisible_character() {
+    let cluster = start_funded_cluster().await;
+    send_marker_without_spelling(&cluster, "wa\u{e0101}ges", Uuid::nil()).await;
+    let output = run_import_on_new_machine(&cluster, ROW, &["--label=wages", "--dry-run"]);
+    assert!(!output.status.success(), "the label counts as new");
 }
