@@ -236,6 +236,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    #[allow(deprecated, reason = "the test makes no handshake, so any provider suits it")]
     async fn slow_step_times_out_only_if_no_reply_advances() {
         let tls =
             rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
