@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, TimeBounds, TimeSource,
-    get_unix_ms,
+    CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds,
+    TimeSource, get_unix_ms,
 };
 
 use super::batcher::RoundTime;
@@ -137,6 +137,14 @@ impl Node {
             && self.context.history.get_view().administration.protocol_version > ProtocolVersion::V1
     }
 
+    /// No clock sample crosses a channel that an alarm has stopped.
+    fn has_unstopped_peer(&self) -> bool {
+        let (view, own_region) = (self.context.history.get_view(), self.context.region());
+        let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
+        !has_alarm(own_region)
+            && self.context.genesis.region_ids().any(|it| it != own_region && !has_alarm(it))
+    }
+
     /// After a restart of the whole region, a long outage looks like clocks that came up wrong.
     /// Accepts them once the wait for the other regions is over, and returns whether it continues.
     fn poll_confirmation(&mut self, now: Now) -> bool {
@@ -164,7 +172,7 @@ impl Node {
         let can_be_confirmed = match &self.leader_state {
             Some(_) if is_new_chain || context.genesis.regions().len() == 1 => false,
             Some((it, _)) if context.history.get_height() < it.start_height => return None,
-            Some(_) => self.can_sample_regions(),
+            Some(_) => self.can_sample_regions() && self.has_unstopped_peer(),
             // A follower gets the reference from its leader, unless that runs an earlier release.
             None => match context.peer_versions.get_version(self.epoch.1?)? {
                 ProtocolVersion::V1 => false,

@@ -106,3 +106,11 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     let finding = cluster.run_failing("audit replay export --trust-root trust-root.json").await;
     assert!(finding.contains("cannot be on one chain") || finding.contains("alarm"), "{finding}");
 }
+
+#[tokio::test]
+async fn restarted_region_awaits_no_clock_sample_over_stopped_channels() {
+    let (cluster, replicas) = roll_back_region().await;
+    cluster.restart_replicas(&replicas).await;
+    cluster.run_text(RESUME).await;
+    assert!(!cluster.get_newest_status("sg").await.clock.unwrap().is_unconfirmed);
+}
