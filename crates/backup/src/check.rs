@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use zledger_client::{Client, api};
+use zledger_client::Client;
 use zledger_config::{read_json, write_json};
 use zledger_consensus::Entry;
 use zledger_replica::{create_restore_entry, decode_block};
@@ -21,6 +21,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
 
 use crate::archive::{decode_head, decode_member_set};
+use crate::credentials::PeerCredentials;
 use crate::stopped::{list_added_urls, require_stopped};
 use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
@@ -192,8 +193,8 @@ pub async fn check_backup(
     let accepts_rollback = options.accepts_rollback;
     let credential_changes = CredentialChanges::find_missing(
         options.operator,
-        &backup.ledger.administration().credentials,
-        &answers().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
+        backup.ledger.administration(),
+        &answers().map(|it| &it.credentials).collect::<Vec<_>>(),
     )?;
     let clearance = Clearance {
         height,
@@ -287,17 +288,19 @@ impl CheckOptions {
 struct PeerRecords {
     head: Option<Head>,
     member_sets: Vec<MemberSet>,
-    credentials: Vec<api::Credential>,
+    credentials: PeerCredentials,
 }
 
 impl PeerRecords {
     async fn read(client: &Client, peer: &str, archive: &Archive) -> Result<Self> {
-        let (heads, sets, credentials) = try_join3(
+        let (heads, sets, list) = try_join3(
             client.list_recorded_heads(peer),
             client.get_member_sets(peer),
             client.list_credentials(peer),
         )
         .await?;
+        let is_listing_enforced = client.get_status(peer).await?.is_listing_enforced;
+        let credentials = PeerCredentials { list, is_listing_enforced };
         let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
         let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
         let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));

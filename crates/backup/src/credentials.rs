@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use zledger_client::api;
 use zledger_merkle::hash_leaf;
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Credentials, Hash, IssuedCredential, Request,
-    TransferId,
+    AdminAction, AdminRequest, Administration, CredentialId, Credentials, Hash, INITIAL_HOLDER,
+    IssuedCredential, ProtocolVersion, Request, TransferId,
 };
 
 /// The commands that a region's restore repeats. A credential's id is written as a hash.
@@ -24,17 +24,35 @@ pub struct CredentialChanges {
     /// Active in every other region that answered, or the successor of a role's last credential.
     /// Without these, revoking the predecessors of rotated credentials would lock their holders out.
     pub issued: BTreeMap<Hash, IssuedCredential>,
+    /// Whether another region has recorded its initial credentials, and the backup has not. That
+    /// ended every one that was left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub enforces_listing: bool,
+    /// Whether the backup is from before protocol version 2, which that command needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub activates_version_2: bool,
+}
+
+/// The credentials of one other region.
+pub(crate) struct PeerCredentials {
+    pub list: Vec<api::Credential>,
+    pub is_listing_enforced: bool,
 }
 
 impl CredentialChanges {
     /// Compares `backup` with the list of credentials of each other region that answered.
     pub(crate) fn find_missing(
         operator: CredentialId,
-        backup: &Credentials,
-        peer_lists: &[&[api::Credential]],
+        administration: &Administration,
+        peer_lists: &[&PeerCredentials],
     ) -> Result<Self> {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
-        let peers = peer_lists.iter().map(|list| parse_list(list)).collect::<Result<Vec<_>>>()?;
+        let backup = &administration.credentials;
+        changes.enforces_listing = !administration.is_listing_enforced()
+            && peer_lists.iter().any(|it| it.is_listing_enforced);
+        changes.activates_version_2 =
+            changes.enforces_listing && administration.protocol_version < ProtocolVersion::V2;
+        let peers = peer_lists.iter().map(|it| parse_list(&it.list)).collect::<Result<Vec<_>>>()?;
         let revoked = peers.iter().flat_map(|peer| peer.revoked.keys());
         changes.revoked =
             revoked.filter(|id| !backup.revoked.contains_key(id)).map(|id| Hash(id.0)).collect();
@@ -46,10 +64,12 @@ impl CredentialChanges {
         // The holder and the expiry are only information, and may differ between regions.
         let mut issued = BTreeMap::new();
         for (id, record) in peers.iter().flat_map(|peer| &peer.issued) {
-            let is_listed = |peer: &Credentials| {
-                peer.issued.get(id).is_some_and(|it| it.principal == record.principal)
+            let is_listed = |(peer, source): (&Credentials, &&PeerCredentials)| {
+                // A region that enforces no listing accepts an initial credential without a record.
+                (record.holder == INITIAL_HOLDER && !source.is_listing_enforced)
+                    || peer.issued.get(id).is_some_and(|it| it.principal == record.principal)
             };
-            if is_missing(id) && peers.iter().all(is_listed) {
+            if is_missing(id) && peers.iter().zip(peer_lists).all(is_listed) {
                 issued.insert(Hash(id.0), record.clone());
             }
         }
@@ -86,7 +106,12 @@ impl CredentialChanges {
             let operator = CredentialId(self.operator.0);
             Request::Administer(Box::new(AdminRequest { id, operator, action }))
         };
-        (0..).zip(issuances.chain(revocations)).map(build_request).collect()
+        let activation = (self.activates_version_2)
+            .then_some(AdminAction::ActivateProtocolVersion(ProtocolVersion::V2));
+        let enforcement =
+            self.enforces_listing.then(|| AdminAction::RecordInitialCredentials(Vec::new()));
+        let actions = issuances.chain(revocations).chain(activation).chain(enforcement);
+        (0..).zip(actions).map(build_request).collect()
     }
 }
 

@@ -193,14 +193,21 @@ fn check(
         progress,
     ))?;
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
-    let CredentialChanges { revoked, issued, .. } = &clearance.credential_changes;
+    let CredentialChanges { revoked, issued, enforces_listing, activates_version_2, .. } =
+        &clearance.credential_changes;
     let revocations = revoked.iter().map(|id| format!("the restore revokes credential {id}\n"));
     let issuances = issued.keys().map(|id| format!("the restore records credential {id}\n"));
+    let commands = [
+        activates_version_2.then_some("the restore activates protocol version 2\n"),
+        enforces_listing
+            .then_some("the restore ends every initial credential that is not recorded\n"),
+    ];
+    let commands = commands.into_iter().flatten().map(str::to_owned);
     let text = format!(
         "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
          acknowledged above height {} is then lost, revocations that no other region confirmed \
          included; `zledger audit verify-receipt` finds it.",
-        findings.chain(revocations).chain(issuances).collect::<String>(),
+        findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
         clearance.expires_at,
         clearance.height
     );

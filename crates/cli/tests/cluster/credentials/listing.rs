@@ -208,3 +208,24 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
     cluster.run_json("audit export --cluster cluster.json --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
 }
+
+#[tokio::test]
+async fn restore_repeats_a_lost_record_of_the_initial_credentials() {
+    let cluster = start_set("0.1.0", |_| {}).await;
+    cluster.run_json("backup create earlier --region sg").await;
+    cluster.controller.set_link(["sg", "fra"], Default::default()).await.unwrap();
+    wait_until("version 2 is active", async || {
+        cluster.run_command(&["admin", "activate-version", "2"]).status.success()
+    })
+    .await;
+    cluster.run_text("admin credential record-initial").await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.run_json("backup check earlier --accept-rollback").await;
+    let options = "--config replicas/sg-0/server.toml --move-aside --whole-region";
+    cluster.run_json(&format!("backup restore earlier {options}")).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_treasury_is_refused(&cluster, &forge_initial_treasury(&cluster)).await;
+    cluster.get_client("treasury").get_account(&"sg:1:1".into()).await.unwrap();
+}
