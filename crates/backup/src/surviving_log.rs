@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use zledger_consensus::Entry;
-use zledger_replica::{decode_block, is_restore_entry, is_restored_between};
+use zledger_replica::{decode_block, find_recorded_log_end, is_restore_entry, is_restored_between};
 use zledger_storage::Salvage;
 use zledger_types::get_unix_ms;
 
@@ -60,6 +60,8 @@ pub(crate) struct SurvivingLog {
     /// The last intact block, other than a restore's entry. Its height is 0 if there is none.
     pub end: LogPosition,
     committed_height: u64,
+    /// Whether the log may once have had more blocks. Zeros over them leave no trace in the log.
+    has_lost_tail: bool,
     salvage: Salvage,
 }
 
@@ -78,11 +80,19 @@ impl SurvivingLog {
     }
 
     fn scan_directory(disk: Arc<OverlayDisk>, directory: PathBuf) -> Result<Self> {
+        let recorded_height = find_recorded_log_end(&*disk)?;
         let salvage =
             Salvage::scan(disk).with_context(|| format!("cannot read the log in {directory:?}"))?;
         let (height, committed_height) =
             (salvage.get_last_index(), salvage.get_hard_state().commit_index);
-        let mut log = Self { directory, end: LogPosition::default(), committed_height, salvage };
+        let has_lost_tail = salvage.has_lost_tail() || height < recorded_height;
+        let mut log = Self {
+            directory,
+            end: LogPosition::default(),
+            committed_height,
+            has_lost_tail,
+            salvage,
+        };
         match (log.read_entry(height.saturating_sub(1))?, log.read_entry(height)?) {
             // The restore chose this commit index too.
             (Some(previous), Some(last)) if is_restore_entry(&last, &previous) => {
@@ -95,7 +105,7 @@ impl SurvivingLog {
 
     /// Returns whether the log is missing, or so damaged that it has no block, as on a lost disk.
     pub fn is_lost(&self) -> bool {
-        self.end.height == 0 && self.salvage.is_damaged()
+        self.end.height == 0 && (self.has_lost_tail || self.salvage.is_damaged())
     }
 
     /// Compares every intact block with `archive`.
@@ -128,7 +138,7 @@ impl SurvivingLog {
             height <= self.end.height && !is_superseded
         };
         let Some((height, term)) = first_missing.filter(may_be_acknowledged) else {
-            let has_damaged_end = self.salvage.has_lost_tail() && !self.is_lost();
+            let has_damaged_end = self.has_lost_tail && !self.is_lost();
             return Ok(has_damaged_end.then_some(Difference::DamagedEnd));
         };
         // One leader wrote all blocks of a term, so they are of one log.

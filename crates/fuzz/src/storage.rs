@@ -88,9 +88,9 @@ pub fn read_derived_files(edits: DiskEdits) {
     type Files = (RecordFile, ArrayFile<8>, TreeFile);
     fn open_files(disk: Arc<dyn Disk>, length: u64) -> io::Result<Files> {
         Ok((
-            RecordFile::open(disk.clone(), "records", length)?,
-            ArrayFile::open(disk.clone(), "array", length)?,
-            TreeFile::open(disk, "tree", length)?,
+            RecordFile::open(disk.clone(), "records", length, 1)?,
+            ArrayFile::open(disk.clone(), "array", length, 1)?,
+            TreeFile::open(disk, "tree", length, 1)?,
         ))
     }
     fn append_items((records, array, tree): &Files) -> io::Result<()> {

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use zledger_storage::Disk;
+use zledger_storage::{Disk, find_latest_snapshot_height};
 
 use crate::hint_file::{load_hint, store_hint};
 
@@ -14,6 +14,12 @@ const FILE_NAME: &str = "commit-index";
 /// Returns an index up to which the log was committed and durable, or 0.
 pub(crate) fn load_commit_index(disk: &dyn Disk) -> u64 {
     load_hint(disk, FILE_NAME).and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+/// Returns the highest index that the other files on `disk` show its log to have reached. Releases
+/// 0.1 and 0.2 record no commit index, but publish a snapshot only once the log is durable up to it.
+pub fn find_recorded_log_end(disk: &dyn Disk) -> io::Result<u64> {
+    Ok(find_latest_snapshot_height(disk)?.unwrap_or(0).max(load_commit_index(disk)))
 }
 
 /// The log must be committed and durable up to `index`.

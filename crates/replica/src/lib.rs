@@ -50,6 +50,7 @@ mod snapshots;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
 pub use calls::{CallHost, CallInput};
+pub use commit_record::find_recorded_log_end;
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_host::{GatewayHost, GatewayInput, WanInput};
 pub use health::{Health, Recovery};

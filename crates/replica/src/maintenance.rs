@@ -18,7 +18,7 @@ use crate::commit_record::store_commit_index;
 use crate::context::Context;
 use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
-use crate::{Actor, Ports, SnapshotJob};
+use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
 
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
@@ -132,6 +132,10 @@ impl Maintenance {
     }
 
     fn record_commit_index(&mut self, must_sync: bool) {
+        // Until the replica has caught up, the stored index tells a restore what this disk has lost.
+        if self.context.health.get_identity().origin == DiskOrigin::RolledBack {
+            return;
+        }
         let index = self.get_durable_commit_index();
         if std::mem::replace(&mut self.stored_commit_index, index) != index || must_sync {
             // A lack of space or of file descriptors only leaves an older bound.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use zledger_consensus::{
     Consensus, DiskOrigin, LogSource, RecordedVoters, Recovered, RejoinConfig, Trust,
 };
+use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
 use zledger_storage::{
     Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
@@ -17,10 +18,10 @@ use zledger_storage::{
 use zledger_types::encoding::Format;
 use zledger_types::{Quarantine, QuarantineKind};
 
-use crate::commit_record::{load_commit_index, store_commit_index};
+use crate::commit_record::load_commit_index;
 use crate::health::is_damage;
 use crate::history::{
-    BlockRecord, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
+    BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::node::StoredMarker;
 use crate::settings::TICK_US;
@@ -154,7 +155,7 @@ fn detect_lost_tail(disk: &dyn Disk, last_index: u64, health: &Health) -> io::Re
         ))?;
         health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
     }
-    store_commit_index(disk, 0, true)
+    Ok(())
 }
 
 fn open_state(
@@ -232,7 +233,9 @@ fn load_derived(
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let files = Files::open(disk, genesis.regions().len(), &layout.lengths)?;
+    let owner = hash_leaf(index_secret).0;
+    let owner = u64::from_le_bytes(*owner.first_chunk().expect("a hash has 32 bytes"));
+    let mut files = Files::open(disk, genesis.regions().len(), &layout.lengths, owner)?;
     if !snapshot.matches_files(&files)? || !is_last_header_from_log(ledger, &files, log)? {
         let message = format!(
             "the snapshot at height {height}, the derived files and the log are not of one history"
@@ -240,6 +243,16 @@ fn load_derived(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
+    let read_block = |height: u64| {
+        let record = files.blocks.records.read(height - 1)?;
+        Ok(ExecutedBlock::decode(&log.read_entries(height, height + 1, 0)?[0], &record).ok())
+    };
+    // The headers stay, so that the indexer reports a difference that a rewritten block caused.
+    if !snapshot.has_fingerprint() && !files.activity.matches_blocks(height, read_block)? {
+        tracing::warn!("the activity index is of another history; building it again");
+        let lengths = layout.lengths.without_activity();
+        files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
+    }
     files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     Ok((snapshot, files, index))
 }

@@ -151,6 +151,11 @@ impl LoadedSnapshot {
         Self { ledger, layout: SnapshotLayout::default(), base_height: 0, trailers: Vec::new() }
     }
 
+    /// Returns whether [`Self::matches_files`] has a fingerprint of the derived files to compare.
+    pub fn has_fingerprint(&self) -> bool {
+        matches!(self.trailers.last(), Some(Some(_)))
+    }
+
     /// Returns whether the base, the delta and `files` are all of one history.
     pub fn matches_files(&self, files: &Files) -> io::Result<bool> {
         for (trailer, height) in self.trailers.iter().zip([self.base_height, self.ledger.height()])

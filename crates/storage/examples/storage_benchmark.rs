@@ -181,7 +181,7 @@ fn measure_log_reads() -> io::Result<()> {
 
 fn measure_record_file() -> io::Result<()> {
     let (_directory, disk) = create_disk()?;
-    let records = RecordFile::open(disk, "records", 0)?;
+    let records = RecordFile::open(disk, "records", 0, 1)?;
     let mut latencies = Vec::new();
     run_with_background(
         Duration::from_secs(1),

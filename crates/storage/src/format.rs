@@ -56,6 +56,15 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
 }
 
+pub(crate) fn encode_header(magic: Magic, parameters: [u64; 2]) -> Vec<u8> {
+    let parameters = parameters.map(u64::to_le_bytes);
+    let version = FORMAT_VERSION.to_le_bytes();
+    let mut header =
+        [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
+    store_checksum([0, 0], &mut header);
+    header
+}
+
 /// Checks that the file `name` exists and has an intact header.
 pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
     StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)
@@ -90,12 +99,7 @@ impl StoredFile {
 
     /// Replaces the header, which lies within one sector and so changes atomically.
     pub fn write_header(&self, magic: Magic, parameters: [u64; 2]) -> io::Result<()> {
-        let parameters = parameters.map(u64::to_le_bytes);
-        let version = FORMAT_VERSION.to_le_bytes();
-        let mut header =
-            [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
-        store_checksum([0, 0], &mut header);
-        self.file.write_at(0, &header)
+        self.file.write_at(0, &encode_header(magic, parameters))
     }
 
     /// Opens a file that must exist, without reading its header.

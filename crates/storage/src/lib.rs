@@ -32,4 +32,7 @@ pub use log::{
     Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
 };
 pub use scrub::ScrubCursor;
-pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};
+pub use snapshot::{
+    SnapshotReader, SnapshotWriter, find_latest_snapshot_height, is_snapshot_name,
+    is_unfinished_snapshot_name,
+};

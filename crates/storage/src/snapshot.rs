@@ -33,6 +33,11 @@ pub fn is_unfinished_snapshot_name(name: &str) -> bool {
     name == TEMPORARY_NAME
 }
 
+/// Returns the greatest height of a finished snapshot, without reading it.
+pub fn find_latest_snapshot_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    Ok(list_heights(disk)?.into_iter().max())
+}
+
 /// Writes one snapshot. A directory has at most one writer at a time.
 #[derive(Debug)]
 pub struct SnapshotWriter {
@@ -127,7 +132,7 @@ impl SnapshotReader {
     pub fn open_latest(disk: Arc<dyn Disk>) -> io::Result<Option<Self>> {
         // A process may have crashed between the rename and the directory sync.
         disk.sync_directory()?;
-        list_heights(&*disk)?.into_iter().max().map(|height| Self::open(&*disk, height)).transpose()
+        find_latest_snapshot_height(&*disk)?.map(|height| Self::open(&*disk, height)).transpose()
     }
 
     /// Opens the base of a delta. Returns `None` if this snapshot is complete.

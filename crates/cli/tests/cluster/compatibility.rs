@@ -90,6 +90,20 @@ async fn stored_activity_index_is_read_instead_of_rebuilt() {
     }
 }
 
+#[tokio::test]
+async fn foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_used() {
+    let cluster = start_set("0.1.0", |root| {
+        let [target, source] = REGIONS.map(|region| get_data_directory(root, region));
+        for name in fs::read_dir(&source).unwrap().map(|entry| entry.unwrap().file_name()) {
+            if name.to_str().unwrap().starts_with("derived-activity-level") {
+                fs::copy(source.join(&name), target.join(&name)).unwrap();
+            }
+        }
+    })
+    .await;
+    replies::compare_replies(&cluster).await;
+}
+
 #[test]
 fn table_of_versions_lists_every_tag() {
     let (_, table) = include_str!("../../../../docs/formats.md").split_once("## Versions").unwrap();
@@ -188,7 +202,10 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
         // A start truncates the activity segments to the last complete leaf.
         let mutable_prefixes = ["log-", "identity", "mirror-manifest", "derived-activity-segments"];
         if !mutable_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
-            assert!(fs::read(path).unwrap().starts_with(contents), "{region} rewrote {name}");
+            // The header of a derived file gets the tag of its owner.
+            let start = if name.starts_with("derived-") { FILE_HEADER_BYTES } else { 0 };
+            let is_kept = fs::read(path).unwrap()[start..].starts_with(&contents[start..]);
+            assert!(is_kept, "{region} rewrote {name}");
         }
     }
 }

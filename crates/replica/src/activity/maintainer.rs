@@ -85,7 +85,7 @@ impl Merge {
         let output = match version.tree.levels.get(level) {
             Some(output) => output.clone(),
             None => {
-                let output = Level::open(&index.disk, level, 0)?;
+                let output = Level::open(&index.disk, level, 0, index.owner)?;
                 index.update_version(|version| version.tree.levels.push(output.clone()));
                 output
             }

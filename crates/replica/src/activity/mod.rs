@@ -27,6 +27,7 @@ mod node;
 mod reader;
 mod section_scan;
 mod statement;
+mod tail_check;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -108,6 +109,7 @@ impl Version {
 
 pub(crate) struct ActivityIndex {
     disk: Arc<dyn Disk>,
+    owner: u64,
     boundaries: RecordFile,
     /// Never locked during I/O.
     version: Mutex<Arc<Version>>,
@@ -118,18 +120,19 @@ pub(crate) struct ActivityIndex {
 
 impl ActivityIndex {
     /// Opens the index as of `node_counts`, a synced result of [`Self::get_node_counts`] or empty.
-    pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64]) -> io::Result<Self> {
+    pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64], owner: u64) -> io::Result<Self> {
         let node_counts = if node_counts.is_empty() { &[0] } else { node_counts };
-        let open_level = |(level, &node_count)| Level::open(disk, level, node_count);
+        let open_level = |(level, &node_count)| Level::open(disk, level, node_count, owner);
         let levels = node_counts.iter().enumerate().map(open_level).collect::<io::Result<_>>()?;
         Level::remove_from(&**disk, node_counts.len())?;
         let segment_count = node_counts[0] * FANOUT;
         let name = format!("{NAME_PREFIX}-segments");
-        let boundaries = RecordFile::open(disk.clone(), &name, segment_count)?;
+        let boundaries = RecordFile::open(disk.clone(), &name, segment_count, owner)?;
         let last_boundary = read_boundary_before(&boundaries, segment_count)?;
         let version = Version { last_boundary, tree: Tree { levels }, recent_segments: Vec::new() };
         Ok(Self {
             disk: disk.clone(),
+            owner,
             boundaries,
             version: Mutex::new(Arc::new(version)),
             indexer: Mutex::default(),

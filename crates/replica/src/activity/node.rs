@@ -87,13 +87,23 @@ pub(super) struct Level {
 
 impl Level {
     /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
-    pub fn open(disk: &Arc<dyn Disk>, level: usize, node_count: u64) -> io::Result<Self> {
+    pub fn open(
+        disk: &Arc<dyn Disk>,
+        level: usize,
+        node_count: u64,
+        owner: u64,
+    ) -> io::Result<Self> {
         let name = format!("{NAME_PREFIX}-level-{level}");
-        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
+        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
-            pages: RecordFile::open(disk.clone(), &name, page_count)?,
-            last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
+            pages: RecordFile::open(disk.clone(), &name, page_count, owner)?,
+            last_accounts: ArrayFile::open(
+                disk.clone(),
+                &format!("{name}.keys"),
+                page_count,
+                owner,
+            )?,
             node_ends,
             node_count,
         })

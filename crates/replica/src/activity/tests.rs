@@ -52,7 +52,7 @@ impl Model {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk).unwrap();
         let (_, log) = Log::open(disk.clone(), LogOptions::default()).unwrap();
-        let files = Files::open(&disk, 3, &Default::default()).unwrap();
+        let files = Files::open(&disk, 3, &Default::default(), 1).unwrap();
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
@@ -348,7 +348,7 @@ fn reads_match_the_model_at_any_lag_and_after_restarts() {
         model.check_reads();
         model.run_maintainer(&mut maintainer, 3);
         model.history.files.activity.sync().unwrap();
-        let index = ActivityIndex::open(&model.disk, &node_counts).unwrap();
+        let index = ActivityIndex::open(&model.disk, &node_counts, 1).unwrap();
         (model.history.files.activity, maintainer) = (Arc::new(index), Default::default());
         model.run_maintainer(&mut maintainer, usize::MAX);
         model.check_reads();

@@ -48,10 +48,20 @@ pub(crate) struct HashedFile {
 }
 
 impl HashedFile {
-    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
         Ok(Self {
-            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
-            tree: TreeFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}.tree"), length)?,
+            records: RecordFile::open(
+                disk.clone(),
+                &format!("{DERIVED_PREFIX}{name}"),
+                length,
+                owner,
+            )?,
+            tree: TreeFile::open(
+                disk.clone(),
+                &format!("{DERIVED_PREFIX}{name}.tree"),
+                length,
+                owner,
+            )?,
         })
     }
 
@@ -91,6 +101,13 @@ pub(crate) struct FileLengths {
     activity: Vec<u64>,
 }
 
+impl FileLengths {
+    /// Returns these lengths with an empty activity index.
+    pub fn without_activity(&self) -> Self {
+        Self { activity: Vec::new(), ..self.clone() }
+    }
+}
+
 /// The first chunk of a snapshot: what the other files must have for it to be usable.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SnapshotLayout {
@@ -119,27 +136,39 @@ pub(crate) struct Files {
 }
 
 impl Files {
+    /// `owner` must differ between data directories.
     pub fn open(
         disk: &Arc<dyn Disk>,
         region_count: usize,
         lengths: &FileLengths,
+        owner: u64,
     ) -> io::Result<Self> {
         let peers = (0..region_count).map(|index| {
             let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
             Ok(PeerFiles {
-                holds: HashedFile::open(disk, &format!("holds-{index}"), holds)?,
-                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
-                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
-                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
+                holds: HashedFile::open(disk, &format!("holds-{index}"), holds, owner)?,
+                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes, owner)?,
+                resolutions: Resolutions::open(
+                    disk.clone(),
+                    &resolutions_name,
+                    resolutions,
+                    owner,
+                )?,
+                received_outcomes: HashedFile::open(
+                    disk,
+                    &format!("received-{index}"),
+                    received,
+                    owner,
+                )?,
             })
         });
         Ok(Self {
-            blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
-            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
+            blocks: HashedFile::open(disk, "blocks", lengths.blocks, owner)?,
+            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
             peers: peers.collect::<io::Result<_>>()?,
-            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
+            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity, owner)?),
             names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
         })
     }

@@ -26,8 +26,8 @@ pub(crate) struct Resolution {
 }
 
 impl Resolutions {
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        ArrayFile::open(disk, name, length).map(Self)
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        ArrayFile::open(disk, name, length, owner).map(Self)
     }
 
     pub fn len(&self) -> u64 {
@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn every_sequence_maps_to_its_range_from_any_hint() {
-        let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0).unwrap();
+        let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0, 1).unwrap();
         let mut expected = Vec::new();
         for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2].repeat(20)) {
             let resolution =

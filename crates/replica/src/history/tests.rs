@@ -14,7 +14,7 @@ fn cache_counts_each_currency_of_a_recorded_head() {
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     Log::format(&disk).unwrap();
     let (_, log) = Log::open(disk.clone(), LogOptions::default()).unwrap();
-    let mut files = Files::open(&disk, 1, &Default::default()).unwrap();
+    let mut files = Files::open(&disk, 1, &Default::default(), 1).unwrap();
     let index = Index::open(disk, "ids", IndexOptions::default()).unwrap();
     let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
     let region = Region { name: "a".to_owned(), banks: vec![BankId(1)], replica_keys };

@@ -26,9 +26,11 @@ impl<const N: usize> ArrayFile<N> {
 
     /// Opens the file and truncates it to `length` items, which must have been synced. Creates it
     /// if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
         let byte_length = length.saturating_mul(Self::BLOCK_SIZE);
-        Ok(Self { blocks: Arc::new(BlockFile::open(&*disk, name, MAGIC, N as u64, byte_length)?) })
+        Ok(Self {
+            blocks: Arc::new(BlockFile::open(&*disk, name, MAGIC, N as u64, byte_length, owner)?),
+        })
     }
 
     /// Appends `item`. Does I/O only if 32 MiB were appended without a sync.

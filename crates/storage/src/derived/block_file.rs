@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::Disk;
 use crate::error::FailureLatch;
 use crate::format::{
-    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, strip_checksum,
+    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, encode_header, strip_checksum,
 };
 
 /// The buffer grows by chunks of this size, so an append never copies earlier data.
@@ -22,6 +22,8 @@ const MAX_BUFFERED_BYTES: u64 = 32 << 20;
 #[derive(Debug)]
 pub(super) struct BlockFile {
     file: StoredFile,
+    /// The header that `open` left in the file.
+    header: Vec<u8>,
     /// Never locked during I/O.
     buffer: Mutex<Buffer>,
     /// Serializes the writes of the buffer to the file.
@@ -48,16 +50,18 @@ impl BlockFile {
         magic: Magic,
         item_size: u64,
         length: u64,
+        owner: u64,
     ) -> io::Result<Self> {
         let file = if length == 0 {
-            let file = StoredFile::create(disk, name, magic, [item_size, 0])?;
+            let file = StoredFile::create(disk, name, magic, [item_size, owner])?;
             disk.sync_directory()?;
             file
         } else {
-            open_truncated(disk, name, magic, item_size, length)?
+            open_truncated(disk, name, magic, item_size, length, owner)?
         };
         Ok(Self {
             file,
+            header: encode_header(magic, [item_size, owner]),
             buffer: Mutex::new(Buffer { active_offset: length, ..Buffer::default() }),
             write_lock: Mutex::default(),
             synced_length: Mutex::new(length),
@@ -93,10 +97,22 @@ impl BlockFile {
     pub fn read_block(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (file_offset, position) = (HEADER_SIZE.saturating_add(range.start), [0, range.start]);
         let buffered_block = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
-        match buffered_block {
-            Some(block) => self.file.verify_block(file_offset, block, position),
-            None => self.file.read_block(file_offset, (range.end - range.start) as usize, position),
+        let block = buffered_block.map_or_else(|| self.read_written_bytes(range), Ok)?;
+        self.file.verify_block(file_offset, block, position)
+    }
+
+    /// The header is read last, because a copy over the file writes it first.
+    fn read_written_bytes(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let size = (range.end - range.start) as usize;
+        let bytes = self.file.read_bytes(HEADER_SIZE.saturating_add(range.start), size)?;
+        let mut header = [0; HEADER_SIZE as usize];
+        self.file.read_exact(0, &mut header)?;
+        if self.header != header {
+            return Err(self
+                .file
+                .report_corruption(0, "the header changed after the file was opened"));
         }
+        Ok(bytes)
     }
 
     /// Returns the data of the blocks between consecutive `offsets`, with one read if all are written.
@@ -108,7 +124,7 @@ impl BlockFile {
         if !offsets.is_sorted() || end > self.buffer.lock().get_start_offset() {
             return ranges.map(|range| self.read_block(range).map(Bytes::from)).collect();
         }
-        let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
+        let bytes = Bytes::from(self.read_written_bytes(start..end)?);
         let verify_block = |range: Range<u64>| {
             let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
             let data = strip_checksum([0, range.start], block).ok_or_else(|| {
@@ -161,8 +177,9 @@ fn open_truncated(
     magic: Magic,
     item_size: u64,
     length: u64,
+    owner: u64,
 ) -> io::Result<StoredFile> {
-    let (file, [stored_item_size, _]) = StoredFile::open(disk, name, magic)?;
+    let (file, [stored_item_size, stored_owner]) = StoredFile::open(disk, name, magic)?;
     if stored_item_size != item_size {
         let cause = format!("item size is {stored_item_size}, expected {item_size}");
         return Err(file.report_corruption(0, cause));
@@ -172,6 +189,9 @@ fn open_truncated(
         return Err(file.report_corruption(actual, format!("expected {expected} bytes")));
     }
     file.set_length(expected)?;
+    if stored_owner != owner {
+        file.write_header(magic, [item_size, owner])?;
+    }
     Ok(file)
 }
 

@@ -31,10 +31,10 @@ pub struct RecordFile {
 impl RecordFile {
     /// Opens the file and truncates it to `length` records, which must have been synced. Creates
     /// it if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let end_offsets = ArrayFile::open(disk.clone(), &format!("{name}.offsets"), length)?;
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        let end_offsets = ArrayFile::open(disk.clone(), &format!("{name}.offsets"), length, owner)?;
         let byte_length = read_start_offset(&end_offsets, length)?;
-        let records = Arc::new(BlockFile::open(&*disk, name, MAGIC, 0, byte_length)?);
+        let records = Arc::new(BlockFile::open(&*disk, name, MAGIC, 0, byte_length, owner)?);
         Ok(Self { records, end_offsets, first_index: Arc::default() })
     }
 

@@ -33,8 +33,8 @@ pub struct TreeFile {
 impl TreeFile {
     /// Opens the file and truncates it to `length` leaves, which must have been synced. Creates it
     /// if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let nodes = ArrayFile::open(disk, name, count_nodes(length))?;
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        let nodes = ArrayFile::open(disk, name, count_nodes(length), owner)?;
         let frontier = Arc::new(Mutex::new(read_frontier(&nodes, length)?));
         Ok(Self { nodes, frontier, cache: Arc::new(Mutex::new([LevelCache::default(); _])) })
     }

@@ -9,7 +9,7 @@ use super::{
     assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
     restore_single_replica,
 };
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, build_transfer, wait_until};
 
 const CHECK: &str = "backup check backup";
 const LATER_BLOCKS: &str = "after the backup's height";
@@ -130,4 +130,51 @@ async fn rollback_is_accepted_for_one_host() {
     assert!(fs::exists(format!("{discarded}/identity")).unwrap());
     restore_single_replica(&cluster).await;
     assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn zeroed_end_of_a_surviving_log_is_reported() {
+    const SECTOR_BYTES: usize = 512;
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    // These fill more than the first sector, so that some blocks stay readable.
+    for _ in 0..10 {
+        cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    }
+    back_up(&cluster).await;
+    let request = build_transfer("sg:1:1", "sg:2:1", 7);
+    cluster.send_transfer(&request).await;
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("a snapshot has the transfer", async || cluster.has_snapshots("sg", height + 1))
+        .await;
+    let replica = &ReplicaName::new("sg", 0);
+    cluster.controller.kill(replica).await.unwrap();
+    let directory = cluster.load_config(replica).data_directory;
+    let path = directory.join("log-0000000000");
+    let mut log = fs::read(&path).unwrap();
+    // A sector boundary can split the id, but only one of its halves.
+    let is_half_of_id = |bytes: &[u8]| request.id.as_bytes().chunks(8).any(|half| half == bytes);
+    let offset = log.windows(8).position(is_half_of_id).unwrap();
+    log[offset / SECTOR_BYTES * SECTOR_BYTES..].fill(0);
+    fs::write(path, log).unwrap();
+    let expected = "may have had later blocks";
+
+    // A directory of an earlier release has only its snapshot as evidence.
+    let [record, moved] = [&directory, cluster.get_directory()].map(|it| it.join("commit-index"));
+    fs::rename(&record, &moved).unwrap();
+    assert_refusal(&cluster, &format_disk_copy(replica), expected).await;
+    fs::rename(&moved, &record).unwrap();
+
+    // A start discards that snapshot, and must keep the commit index.
+    cluster.controller.restart(replica).await.unwrap();
+    wait_until("the replica has scrubbed its short log", async || {
+        cluster.get_replica_status(replica).await.is_some_and(|it| it.storage.scrub_pass_count > 0)
+    })
+    .await;
+    cluster.controller.kill(replica).await.unwrap();
+    assert_refusal(&cluster, &format_disk_copy(replica), expected).await;
+    cluster.run_json("backup check backup").await;
+    assert_refusal(&cluster, &format_region_restore(replica), expected).await;
+    cluster.run_json(&format!("{} --accept-rollback", format_region_restore(replica))).await;
 }

@@ -1,0 +1,24 @@
+# A foreign activity index gave wrong statements
+
+**Found by** an independent test of the storage fixes.
+
+**Symptom.** With the activity index of an earlier cluster, a replica answered with wrong opening and
+closing balances. The files were copied while it ran, or while it was stopped for its upgrade.
+
+**Cause.** Fingerprints were compared only at a start, and a snapshot of release 0.1 or 0.2 has none.
+
+**Fix.** The header of every append-only derived file has a tag of its data directory, in a field that
+earlier releases ignore. Each read from the disk compares the header. A salt in the checksums would
+have protected only ledgers at protocol version 3.
+
+Without a fingerprint, the start derives the index's last leaf from the blocks again, and compares the
+last node of each higher level with its children. An index that differs is built again. Doing that at
+every upgrade was simpler, but would have left a large ledger without feeds meanwhile.
+
+**Tests.** `derived::open_file_that_another_owners_overwrites_is_corrupt` and
+`compatibility::foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_used`. The
+compatibility test now allows a derived file's header to change, and still requires the rest.
+
+**Cost and limits.** One more read of 32 bytes for each read of a derived file, which was not timed.
+Foreign bytes under a file's own header are still not found. Beside a snapshot of an earlier release,
+the channel and checkpoint files are not compared at the start.
