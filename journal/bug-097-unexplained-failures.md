@@ -1,4 +1,6 @@
-# Bug 97: one unexplained failure of the test of a restored region's abstention
+# Bug 97: unexplained test failures
+
+## The test of a restored region's abstention
 
 **Found by** repeated runs of `restored_region_is_no_part_of_a_global_majority_until_the_others_meet`.
 
@@ -7,3 +9,11 @@ was a race in the test, and was fixed. The other's output was not kept.
 
 **Result.** The unchanged test passed 60 of 60 runs, ten at a time, on 32 cores at a load average of 45 to
 over 120. The cause stays unknown. It may be the same race, but 60 runs cannot exclude a rate of 1 in 410.
+
+## The others
+
+- **Seed 9101906** failed because the simulator's client kept drawing removed machines. A required job
+  that draws one now goes to a voter half of the time.
+- **Seeds 2100695 and 2200546** were not traced. A seed replays only on its own commit.
+- **`added_bank_works_in_every_region_under_load`** has had no further repeated runs than those in
+  [process-faults](process-faults.md).
