@@ -4,7 +4,7 @@
 //! unread refusals. Every request therefore counts here until its reply is written, and one beyond
 //! its client's share closes the connection.
 
-use zledger_types::ClientIdentity;
+use zledger_types::{ClientIdentity, Principal};
 
 use crate::Backend;
 use crate::admission::{PartitionedPool, Permit, Share};
@@ -48,5 +48,15 @@ impl ConnectionLimits {
 pub(crate) fn get_share<B: Backend>(check: Option<&CredentialCheck<B>>) -> Share {
     let Some(check) = check else { return Share::Inactive(None) };
     let ClientIdentity { principal, credential, .. } = check.identity;
-    if check.is_active() { Share::Role(principal) } else { Share::Inactive(Some(credential)) }
+    // Revoked credentials can fill the pool of inactive ones, and must not prevent a recovery.
+    let is_recovery_operator = || {
+        principal == Principal::Operator
+            && !check.is_revoked()
+            && check.backend.is_recovery_operator(credential)
+    };
+    if check.is_active() || is_recovery_operator() {
+        Share::Role(principal)
+    } else {
+        Share::Inactive(Some(credential))
+    }
 }

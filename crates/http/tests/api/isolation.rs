@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zledger_client::api::{MAX_BATCH_BODY_BYTES, MAX_BATCH_ITEMS, ProblemCode, ReceiptMode};
 use zledger_client::{Client, ClientConfig, Method};
 use zledger_config::{CertificateAuthority, Credential, read_client_identity};
-use zledger_types::{BankId, IssuedCredential, Principal};
+use zledger_types::{BankId, CredentialId, IssuedCredential, Principal};
 
 use crate::support::{Cluster, build_transfer, raw_connection::StalledConnection};
 
@@ -23,18 +23,28 @@ fn pin_client(cluster: &Cluster, credential: &str) -> Client {
     client.unwrap().pin_replica("sg", 1).unwrap()
 }
 
-/// Starts a cluster that records `bank-1`, and has a second credential of that bank, `inactive`.
-fn start_with_inactive_credential(is_revoked: bool) -> Cluster {
-    let mut cluster = Cluster::start();
-    let [authority, inactive] = ["ca", "inactive"].map(|name| Credential {
+/// Adds the credential `name` to the cluster file, and records it nowhere.
+fn issue_credential(cluster: &mut Cluster, name: &str, principal: Principal) -> CredentialId {
+    let [authority, credential] = ["ca", name].map(|name| Credential {
         certificate: cluster.directory.path().join(format!("{name}.pem")),
         key: cluster.directory.path().join(format!("{name}.key")),
     });
+    CertificateAuthority::load(&authority, 30)
+        .unwrap()
+        .issue_client(principal, &credential)
+        .unwrap();
+    let id = read_client_identity(&credential.certificate).unwrap().credential;
+    cluster.file.credentials.insert(name.into(), credential);
+    id
+}
+
+/// Starts a cluster that records `bank-1`, and has a second credential of that bank, `inactive`.
+fn start_with_inactive_credential(is_revoked: bool) -> Cluster {
+    let mut cluster = Cluster::start();
     let principal = Principal::Bank(BankId(1));
-    CertificateAuthority::load(&authority, 30).unwrap().issue_client(principal, &inactive).unwrap();
-    let [active_id, inactive_id] = [&cluster.file.credentials["bank-1"], &inactive]
-        .map(|credential| read_client_identity(&credential.certificate).unwrap().credential);
-    cluster.file.credentials.insert("inactive".into(), inactive);
+    let inactive_id = issue_credential(&mut cluster, "inactive", principal);
+    let active_id =
+        read_client_identity(&cluster.file.credentials["bank-1"].certificate).unwrap().credential;
     let mut state = cluster.lock_state("sg");
     let administration = Arc::make_mut(&mut state.administration);
     administration.listing_height = Some(1);
@@ -56,6 +66,29 @@ async fn assert_inactive_credential_leaves_its_role_free(is_revoked: bool) {
     let mut active = StalledConnection::open(&cluster, "bank-1").await;
     active.send_requests(LOOKUP, Some(br#"{"ids": ["sg:1:1"]}"#), 1).await.unwrap();
     assert_eq!(active.count_successes(1).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn recovery_operator_connects_although_inactive_credentials_fill_their_pool() {
+    let mut cluster = start_with_inactive_credential(true);
+    let open_connection = async |cluster: &Cluster, name: &str| {
+        let client = pin_client(cluster, name);
+        client.send_raw_request("sg", Method::GET, "/healthz", Vec::new()).await.map(|_| client)
+    };
+    let mut connections = Vec::new();
+    for index in 0.. {
+        let (name, previous_count) = (format!("inactive-{index}"), connections.len());
+        issue_credential(&mut cluster, &name, Principal::Operator);
+        while let Ok(connection) = open_connection(&cluster, &name).await {
+            connections.push(connection);
+        }
+        if connections.len() == previous_count {
+            break;
+        }
+    }
+    let id = issue_credential(&mut cluster, "recovery", Principal::Operator);
+    cluster.lock_state("sg").recovery_operator = Some(id);
+    open_connection(&cluster, "recovery").await.unwrap();
 }
 
 #[tokio::test]

@@ -39,6 +39,7 @@ pub struct RegionState {
     pub forges_signatures: bool,
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
+    pub recovery_operator: Option<CredentialId>,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -123,6 +124,10 @@ impl RegionState {
 }
 
 impl Backend for MemoryBackend {
+    fn is_recovery_operator(&self, credential: CredentialId) -> bool {
+        self.lock_state().recovery_operator == Some(credential)
+    }
+
     fn get_status(&self) -> ReplicaStatus {
         let state = self.lock_state();
         let link = LinkStatus {
