@@ -27,10 +27,13 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// A frame is seen only once it is whole, so a slow link gets the smallest that HTTP/2 allows.
+const MAX_SLOW_FRAME_BYTES: u32 = 16 << 10;
 /// On a slow link, the longest time for the replica's work, or for one frame of any reply.
 const SLOW_STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The lowest rate at which a slow link must carry a request: 256 kbit/s.
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32_000.0;
+/// The lowest rate at which a slow link must carry a request: half of 256 kbit/s, because buffers
+/// can still be delivering the transmission that the request repeats.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 16_000.0;
 /// The limit of a handshake, in liveness timeouts. On a slow link it waits behind other data.
 const CONNECT_TIMEOUT_FACTOR: u32 = 16;
 
@@ -95,7 +98,11 @@ impl Dialer {
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES);
+            .max_frame_size(if self.is_for_slow_link {
+                MAX_SLOW_FRAME_BYTES
+            } else {
+                MAX_FRAME_BYTES
+            });
         if let Some(timeout) = self.liveness_timeout.filter(|_| !self.is_for_slow_link) {
             // The handshakes took at least one round trip, which a ping needs too.
             builder

@@ -30,8 +30,8 @@ use crate::{
 
 /// How far a body may fall behind [`MIN_BODY_BYTES_PER_SECOND`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// The rate of the slowest supported link: 256 kbit/s.
-const MIN_BODY_BYTES_PER_SECOND: u32 = 32_000;
+/// Half of the slowest supported link, which a retry can share with its abandoned attempt.
+const MIN_BODY_BYTES_PER_SECOND: u32 = 16_000;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger body can list enough ids for its handler to block a thread.
 const MAX_INLINE_BODY_BYTES: usize = 1024;
@@ -225,7 +225,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn body_times_out_only_below_the_minimum_rate() {
         for (chunk_bytes, interval_seconds, is_read) in
-            [(32_000, 1, true), (8000, 1, false), (2 << 20, 31, false)]
+            [(16_000, 1, true), (8000, 1, false), (2 << 20, 31, false)]
         {
             let chunks = futures_util::stream::unfold(0, move |index| async move {
                 tokio::time::sleep(Duration::from_secs(interval_seconds * index.min(1))).await;
