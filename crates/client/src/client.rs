@@ -95,6 +95,11 @@ impl Client {
         self.policy.timeout
     }
 
+    /// Returns how long to wait for a region that may be down: 3 s, or 30% of a timeout above 10 s.
+    pub fn get_probe_timeout(&self) -> Duration {
+        (self.policy.timeout / 10).max(Duration::from_secs(1)) * 3
+    }
+
     /// Returns a clone that retries until its timeout, or makes one attempt for each call.
     pub fn with_retries(&self, retries_enabled: bool) -> Self {
         Self { policy: RetryPolicy { retries_enabled, ..self.policy }, ..self.clone() }

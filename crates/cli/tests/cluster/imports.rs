@@ -483,3 +483,20 @@ async fn special_casing_or_an_ignorable_character_makes_no_new_label() {
     }
     assert_eq!(cluster.get_balances("sg:2:1").await, (2 * pairs.len() as u64, 0));
 }
+
+#[tokio::test]
+async fn label_check_and_status_wait_longer_for_a_region_with_a_longer_timeout() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let replica = cluster.wait_for_leader("fra", None).await;
+    cluster.controller.pause(&replica).await.unwrap();
+    let file = create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,"));
+    let import = ["transfer", "import", file.path().to_str().unwrap(), "--label=a", "--dry-run"];
+    let children = [&import[..], &["status", "--json"]]
+        .map(|arguments| cluster.build_command(arguments).stdout(Stdio::piped()).spawn().unwrap());
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    cluster.controller.resume(&replica).await.unwrap();
+    for output in children.map(|child| child.wait_with_output().unwrap()) {
+        let has_timeout = String::from_utf8_lossy(&output.stdout).contains("timed out after");
+        assert!(output.status.success() && !has_timeout, "{output:?}");
+    }
+}

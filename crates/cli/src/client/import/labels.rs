@@ -9,7 +9,6 @@
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, HashSet},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,8 +38,6 @@ const MARKER_DOMAIN: &str = "zledger import label 1";
 const MARKERS_PER_LOOKUP: u64 = 64;
 /// Precedes the digest of the spelling in a note. Release 0.2.0 wrote neither.
 const SPELLING_SEPARATOR: &str = "; label ";
-/// An unreachable region that has no row fails the import after this time.
-const OTHER_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The UUID version of derived ids.
 const DERIVED_ID_VERSION: usize = 8;
 
@@ -242,7 +239,7 @@ impl<'a> LabeledImport<'a> {
     /// and a region does not answer.
     async fn has_marker_in_other_region(&self) -> Result<bool> {
         let searches = self.other_lanes.iter().map(async |lane| {
-            let client = lane.client.with_timeout(OTHER_REGION_TIMEOUT);
+            let client = lane.client.with_timeout(lane.client.get_probe_timeout());
             (&lane.region, self.read_markers(&client, &lane.region).await)
         });
         let mut errors = BTreeMap::new();
