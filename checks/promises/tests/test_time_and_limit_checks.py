@@ -136,6 +136,10 @@ class VersionTest(RecordTest):
         self.record.faults.append(Fault(end + 1, end + 2, ["activate-version", "2"]))
         self.assert_violation("protocol_versions", "early receipt")
 
+    def test_receipt_has_a_version_that_was_never_activated(self) -> None:
+        self.record.faults.append(Fault(0, 0, ["activate-version", "1"]))
+        self.assert_violation("protocol_versions", "late receipt")
+
     def test_upgrade_changes_a_closed_statement(self) -> None:
         statements = list_statements(self.history)
         exchange = next(

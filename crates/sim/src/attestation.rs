@@ -25,6 +25,7 @@ impl World {
             live.into_iter().for_each(|&address| self.attest_intact_disk(address));
         }
         if !self.scenario.changes_members
+            || self.scenario.omits_small_region_attestation
             || self.scenario.min_voter_count > MAX_ATTESTED_VOTER_COUNT
         {
             return;

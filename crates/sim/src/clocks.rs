@@ -177,7 +177,23 @@ impl World {
         }
         self.wait_for_replies("the times are reset")?;
         self.wait_for_current_times()?;
+        self.require_local_deadlines()?;
         if self.scenario.region_count >= 3 { self.check_outvoting() } else { Ok(()) }
+    }
+
+    /// Requires each region to decide a local transfer whose deadline is the current time.
+    fn require_local_deadlines(&mut self) -> Verdict {
+        for region in self.genesis.region_ids() {
+            let mut transfer = self.draw_transfer(region);
+            while transfer.credit_account.region() != region {
+                transfer = self.draw_transfer(region);
+            }
+            transfer.deadline_ms = Some(START_UNIX_MS + self.now_us / 1000);
+            let operation =
+                Operation::Submit(vec![Request::Transfer(transfer)], ReceiptMode::Individual);
+            self.require_operation(region, None, operation);
+        }
+        self.wait_for_replies("every region decides a local deadline")
     }
 
     /// Steps all clocks of one region forward while its links work, which must move no time.

@@ -42,6 +42,15 @@ impl World {
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
         if self.scenario.changes_members && self.is_safety_phase() {
+            if self.scenario.omits_small_region_attestation {
+                // The worst set that may be in effect is the smallest, with the least trusted replicas.
+                let voter_count = self.scenario.min_voter_count;
+                let mut trusts: Vec<_> = self.list_replicas(region).map(get_trust).collect();
+                trusts.sort_unstable();
+                let tally: Tally = trusts.into_iter().take(voter_count.into()).collect();
+                return tally.behind_count <= tolerated_rollbacks
+                    && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
+            }
             // Any set may be in effect. The smallest needs an intact disk, which can be attested.
             let tally: Tally = self.list_replicas(region).map(get_trust).collect();
             return tally.behind_count

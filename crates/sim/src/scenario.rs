@@ -50,6 +50,8 @@ pub struct Options {
     pub max_event_count: Option<u64>,
     /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
     pub changes_members: Option<bool>,
+    /// Limits the disk faults of small regions to those that need no attestation, and gives none.
+    pub omits_small_region_attestation: bool,
     /// A bug that the checker is expected to find.
     pub planted_bug: Option<PlantedBug>,
     /// Prints the faults and the replicas' logs.
@@ -64,6 +66,7 @@ pub(crate) struct Scenario {
     pub changes_members: bool,
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
+    pub omits_small_region_attestation: bool,
     pub upgrade_plan: UpgradePlan,
     pub settings: Settings,
     /// The end of the safety phase.
@@ -114,6 +117,7 @@ impl Scenario {
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
             min_voter_count: choose_min_voter_count(seed, replica_count),
+            omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,

@@ -93,6 +93,8 @@ def check_protocol_versions(history: History, _: Model, findings: Findings) -> N
     for exchange, receipt in history.receipts:
         if exchange.end < start:
             findings.expect_true("early receipt", receipt.version <= max_early_version, exchange)
+        else:
+            findings.expect_true("late receipt", receipt.version <= final_version, exchange)
     for exchange in history.exchanges:
         if exchange.path == SETTINGS_PATH and exchange.status == 200 and exchange.start > end:
             version = exchange.reply["protocol_version"]

@@ -214,12 +214,17 @@ fn a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release() {
 #[test]
 #[should_panic(expected = "both copies are paid")]
 fn concurrent_unflagged_copies_are_paid_once_under_a_leader_of_an_earlier_release() {
-    let statuses = ["EndToEndId=E TxId=T UETR=1", "EndToEndId=E TxId=T"].map(|ids| {
+    let paid_ids = ["EndToEndId=E TxId=T UETR=1", "EndToEndId=E TxId=T"].map(|ids| {
         // Each lookup precedes both submissions, and the leader checks no precondition.
         let mut chain = Chain { has_earlier_leader: true, ..Chain::default() };
-        chain.submit_message(&Ledger::new(), &format_message(&[format_payment(ids)]))
+        chain.submit_message(&Ledger::new(), &format_message(&[format_payment(ids)]));
+        (chain.count_settled() == 1).then(|| chain.records[0].transfer.id)
     });
-    assert_ne!(statuses, ["ACSC"; 2], "both copies are paid");
+    // Any leader pays equal transfer ids once.
+    assert!(
+        !matches!(paid_ids, [Some(first), Some(second)] if first != second),
+        "both copies are paid"
+    );
 }
 
 #[test]

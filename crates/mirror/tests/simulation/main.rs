@@ -181,6 +181,22 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
 }
 
 #[test]
+fn surviving_minority_serves_a_cut_off_region_while_the_others_stay_current() {
+    let mut cluster = start_loaded_cluster(&[2000; 3]);
+    cluster.regions[2].is_cut_off = true;
+    cluster.run_for(2000);
+    cluster.start_replica(1, 0);
+    let survivor = REPLICA_COUNT - 1;
+    (0..survivor).for_each(|holder| cluster.replace_disk(0, holder, MemoryDisk::new()));
+    cluster.run_until_current(20_000, &[0]);
+    cluster.run_until_current(3000, &[0]);
+    assert!((0..2100).all(|index| cluster.verify_read(0, survivor, 2, index)));
+
+    cluster.regions[2].is_cut_off = false;
+    cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
+}
+
+#[test]
 fn damaged_page_is_detected_and_rebuilt() {
     let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
     let disk = cluster.regions[0].replicas[1].disk.clone();

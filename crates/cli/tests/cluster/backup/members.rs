@@ -71,7 +71,7 @@ async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_it
     for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
         std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
     }
-    run_command(cluster.get_directory(), "backup check backup --cluster edited.json").await;
+    cluster.run_json("backup check backup --cluster edited.json").await;
     let output = run_command(cluster.get_directory(), &format_region_restore(&replicas[0])).await;
     assert!(!output.status.success(), "a running region was restored");
 }

@@ -166,6 +166,8 @@ async fn statement_that_a_reset_reopened_has_another_id() {
 #[tokio::test]
 #[should_panic(expected = "a closed statement changed")]
 async fn statement_that_closed_after_an_unwitnessed_restart_never_changes() {
-    let [first, second] = fetch_statements_around_reset().await;
-    assert!(first == second, "a closed statement changed");
+    let statements = fetch_statements_around_reset().await;
+    // The ids differ by design, so only the entries are compared.
+    let [first, second] = statements.each_ref().map(|it| it.split("<Ntry>").skip(1));
+    assert!(first.eq(second), "a closed statement changed");
 }

@@ -157,6 +157,16 @@ fn follower_gets_the_samples_of_other_regions_with_their_age() {
     }
 }
 
+/// The simulator excuses a channel by the leader's own bounds, so it cannot check this.
+#[test]
+fn wrong_minority_makes_no_deadline_undecidable() {
+    for offset_ms in [HOUR_MS, -HOUR_MS, 2000, -2000] {
+        let mut clock = create_confirmed_clock(7);
+        sample_voters(&mut clock, 1000, &[offset_ms, offset_ms, offset_ms, 0, 0, 0, 0]);
+        assert_eq!(clock.estimate_time(create_now(1500, offset_ms)).bounds, None);
+    }
+}
+
 #[test]
 fn successive_minorities_are_no_majority() {
     let mut clock = create_clock(7);
