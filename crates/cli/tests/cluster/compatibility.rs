@@ -191,6 +191,8 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
         }
         // An id index without fingerprints is built again from the stored blocks.
         if name.starts_with("derived-ids") {
+            let is_kept = handle.metadata().unwrap().nlink() == 1;
+            assert!(!is_kept, "{region} kept {name}, so this set must not be exempt");
             continue;
         }
         // A merge can be due at the start. Over the cut link, only stored layers can be its input.
