@@ -16,7 +16,7 @@ pub enum Message {
     Status(HolderStatus),
     Holder(HolderMessage),
     Region(RegionMessage),
-    /// From a replica of release 0.1 or 0.2 that holds no mirror to its leader, periodically.
+    /// From a replica that is no holder to its leader, periodically, if either runs 0.1 or 0.2.
     Standby,
     Assignment(Assignment),
     /// From one holder to another, which answers only if it can.
@@ -62,7 +62,7 @@ pub struct HolderStatus {
     pub origins: Vec<OriginStatus>,
 }
 
-/// The leader's answer to [`Message::Standby`]. Only releases 0.1 and 0.2 act on it.
+/// The leader's answer to [`Message::Standby`]. Only releases 0.1 and 0.2 remove holders.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub term: u64,

@@ -17,6 +17,7 @@ use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, Prober};
 use crate::message::{HolderMessage, LinkedDelta, Message, Outbox};
+use crate::standby::StandbyState;
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
@@ -85,6 +86,8 @@ pub struct Mirror {
     last_seal: Option<TreeHead>,
     prober: Prober,
     leader_replica: Option<u8>,
+    term: u64,
+    standby: StandbyState,
     leader: Option<Leader>,
     holder: Option<Holder>,
     /// Set while the store is not open, unless there is no other region.
@@ -108,6 +111,8 @@ impl Mirror {
             view: None,
             backlog: BacklogMonitor::default(),
             leader_replica: None,
+            term: 0,
+            standby: StandbyState::default(),
             leader: None,
             holder: None,
             open_store_at_ms: is_holder.then_some(0),
@@ -126,7 +131,7 @@ impl Mirror {
 
     /// Call when the region's leader or term changes.
     pub fn handle_leader(&mut self, leader: Option<u8>, term: u64) {
-        self.leader_replica = leader;
+        (self.leader_replica, self.term) = (leader, term);
         let is_leader = leader == Some(self.config.replica) && self.has_origins();
         let current = self.leader.take().filter(|leader| leader.term() == term);
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
@@ -177,7 +182,9 @@ impl Mirror {
                     self.outbox.send_to_holder(from, HolderMessage::CopyReply(reply));
                 }
             }
-            Ok(Message::Assignment(_)) => {}
+            Ok(Message::Assignment(assignment)) => {
+                self.standby.apply_assignment(&assignment, self.config.replica);
+            }
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -263,7 +270,9 @@ impl Mirror {
         if let Some(leader) = self.leader_replica
             && let Some(status) = holder.poll_status(now_ms)
         {
-            self.outbox.send_to_replica(leader, &Message::Status(status));
+            let is_standby = self.standby.is_standby(self.term);
+            let message = if is_standby { Message::Standby } else { Message::Status(status) };
+            self.outbox.send_to_replica(leader, &message);
         }
         Ok(())
     }
