@@ -12,7 +12,9 @@ use zledger_types::{
 
 use crate::AuditError;
 use crate::lifecycle::{Lifecycle, Step};
-use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
+use crate::readable::{
+    RegionNames, check_field, convert_reason, convert_time, decode_evidence, select_deadline,
+};
 
 /// What a valid proof establishes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -58,7 +60,9 @@ pub fn verify_proof_document(
     let proven = describe_proof(&proof, &lifecycle, root, &document.unavailable_regions)?;
     check_field("checkpoint", &document.checkpoint, &proven.checkpoint)?;
     check_field("root", &document.root, &root.to_string())?;
-    check_field("transfer", &document.transfer, &proven.transfer)?;
+    let deadline = select_deadline(proven.transfer.deadline, document.transfer.deadline);
+    let transfer = api::TransferContent { deadline, ..proven.transfer.clone() };
+    check_field("transfer", &document.transfer, &transfer)?;
     check_field("steps", &document.steps, &proven.steps)?;
     Ok(proven)
 }

@@ -47,6 +47,18 @@ pub fn convert_time(unix_ms: u64) -> Timestamp {
         .unwrap_or(Timestamp::MAX)
 }
 
+/// Returns the deadline to compare with `stated`. Releases 0.1 and 0.2 rendered each fraction of the
+/// last representable second as [`Timestamp::MAX`].
+pub fn select_deadline(signed: Option<Timestamp>, stated: Option<Timestamp>) -> Option<Timestamp> {
+    let was_saturated =
+        |it: Timestamp| it.as_second() == Timestamp::MAX.as_second() && it.subsec_nanosecond() > 0;
+    if stated == Some(Timestamp::MAX) && signed.is_some_and(was_saturated) {
+        stated
+    } else {
+        signed
+    }
+}
+
 pub fn convert_reason(reason: Reason) -> api::Reason {
     serde_json::from_value(reason.as_str().into()).unwrap_or(api::Reason::Unknown)
 }

@@ -87,7 +87,10 @@ impl Quotation {
             ("OrgnlUETR", self.ids.uetr.is_some_and(|it| Some(it.into_bytes()) != uetr)),
             ("IntrBkSttlmAmt", self.amount.is_some_and(|quoted| quoted != amount)),
         ]);
-        let mismatch = mismatch.or_else(|| self.find_payment_mismatch(transfer, payment.as_ref()?));
+        let mismatch = mismatch.or_else(|| match &payment {
+            Some(payment) => self.find_payment_mismatch(transfer, payment),
+            None => self.find_json_mismatch(transfer),
+        });
         mismatch.or_else(|| match payment.as_ref().and_then(|it| it.rejection_code.as_deref()) {
             None => find_failed_check([
                 ("DbtrAcct", self.debtor.has_other_account(transfer.debit_account, context)),
@@ -120,6 +123,21 @@ impl Quotation {
         [instruction_id, end_to_end_id, transaction_id].map(is_real) == [true, false, false]
             && (uetr.is_none() && self.transfer_id.is_none())
             && transfer.get_payment().is_some_and(|payment| payment.summary.is_some())
+    }
+
+    /// A transfer that was sent as JSON has no further ids. Its `reference` stands for `EndToEndId`.
+    fn find_json_mismatch(&self, transfer: &Transfer) -> Option<&'static str> {
+        let is_other_id = |quoted: &Option<String>, recorded: Option<&str>| {
+            quoted.as_deref().is_some_and(|id| !is_placeholder(id) && Some(id) != recorded)
+        };
+        find_failed_check([
+            (
+                "OrgnlEndToEndId",
+                is_other_id(&self.ids.end_to_end_id, transfer.get_reference_text()),
+            ),
+            ("OrgnlTxId", is_other_id(&self.ids.transaction_id, None)),
+            ("OrgnlInstrId", is_other_id(&self.ids.instruction_id, None)),
+        ])
     }
 
     fn find_payment_mismatch(

@@ -61,10 +61,12 @@ impl SavedReport {
             let transfer = transfers.next().flatten();
             let transfer = transfer
                 .ok_or_else(|| summary.report_mismatch("its receipt is not of a transfer"))?;
-            let result = check_message_name(report, element, transfer)
-                .and_then(|()| check_reason(summary, transfer))
-                .and_then(|()| check_reference(element, transfer, genesis))
-                .and_then(|()| check_ids(&PaymentIds::read(element, "Orgnl")?, transfer));
+            let result = check_message_name(report, element, transfer).and_then(|name| {
+                check_reason(summary, transfer)?;
+                check_reference(element, transfer, genesis)?;
+                let ids = check_ids(&PaymentIds::read(element, "Orgnl")?, transfer)?;
+                Ok(ids.into_iter().chain(name).collect())
+            });
             unverified_ids.push(result.map_err(|reason| summary.report_mismatch(&reason.detail))?);
         }
         Ok(unverified_ids)
@@ -129,24 +131,23 @@ fn require_match(name: &str, is_match: bool) -> Result<(), StatusReason> {
     is_match.then_some(()).ok_or_else(describe)
 }
 
+/// Returns the element's name if it repeats a query's type that the record cannot confirm.
 fn check_message_name(
     report: &Element,
     transaction: &Element,
     transfer: &Transfer,
-) -> Result<(), StatusReason> {
-    let find_type = |name: Option<&str>| {
-        PaymentType::ALL
-            .into_iter()
-            .find(|it| name.is_some_and(|name| name.starts_with(it.as_str())))
-    };
+) -> Result<Option<&'static str>, StatusReason> {
+    const NAME: &str = "OrgnlMsgNmId";
     let recorded = transfer.get_payment().map(|payment| payment.payment_type);
-    let answered = find_type(report.find_text("OrgnlGrpInfAndSts/OrgnlMsgNmId")?);
+    let is_recorded = |name: &str| recorded.is_some_and(|it| name.starts_with(it.as_str()));
+    let answered = report.find_text("OrgnlGrpInfAndSts/OrgnlMsgNmId")?.unwrap_or_default();
+    require_match(NAME, is_recorded(answered) || answered.starts_with("pacs.028."))?;
+    let quoted = transaction.find_text("OrgnlGrpInf/OrgnlMsgNmId")?;
+    let Some(quoted) = quoted.filter(|name| !is_recorded(name)) else { return Ok(None) };
     // A status query can also find a transfer that was sent as JSON.
-    let quoted = recorded.and(find_type(transaction.find_text("OrgnlGrpInf/OrgnlMsgNmId")?));
-    require_match(
-        "OrgnlMsgNmId",
-        [answered, quoted].iter().all(|&it| it.is_none() || it == recorded),
-    )
+    let is_payment_type = PaymentType::ALL.iter().any(|it| quoted.starts_with(it.as_str()));
+    require_match(NAME, recorded.is_none() || !is_payment_type)?;
+    Ok(Some(NAME))
 }
 
 fn check_reason(summary: &TransactionSummary, transfer: &Transfer) -> Result<(), StatusReason> {
@@ -212,6 +213,7 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
     let mut comparisons = Vec::new();
     if let Some(id) = end_to_end_id {
         let is_match = match (payment, summary) {
+            (None, _) if transfer.get_reference_text() == Some(id) => Some(true),
             (None, _) => (!has_uetr).then_some(false),
             (Some(payment), Some(summary)) if payment.end_to_end_id.is_empty() => {
                 (!id.starts_with(&summary.end_to_end_prefix)).then_some(false)
@@ -233,6 +235,21 @@ fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>,
         let has_other_id = has_uetr || transaction_id.or(end_to_end_id).is_some();
         let is_known = is_match || (!has_other_id && summary.is_none());
         comparisons.push(("OrgnlInstrId", is_known.then_some(is_match)));
+    }
+    // A query or a resend may have a placeholder for a recorded id.
+    let recorded_ids = [
+        (
+            "OrgnlEndToEndId",
+            &ids.end_to_end_id,
+            payment.and_then(PaymentDetails::get_end_to_end_id),
+        ),
+        ("OrgnlTxId", &ids.transaction_id, payment.and_then(PaymentDetails::get_transaction_id)),
+        ("OrgnlInstrId", &ids.instruction_id, payment.and_then(PaymentDetails::get_instruction_id)),
+    ];
+    for (name, stated, recorded) in recorded_ids {
+        if recorded.is_some() && stated.as_deref().is_some_and(is_placeholder) {
+            comparisons.push((name, None));
+        }
     }
     comparisons.iter().try_for_each(|(name, it)| require_match(name, *it != Some(false)))?;
     Ok(comparisons.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())

@@ -117,3 +117,16 @@ fn forged_receipts_fail() {
     reply["receipt"] = encode_base64(&receipt).into();
     assert_error(&reply, "not in the receipt's block");
 }
+
+#[test]
+fn reply_with_the_saturated_deadline_of_release_0_2_verifies() {
+    let replace_deadline = |number, location, deadline: &str| {
+        let mut reply = render_single(number, "held", location);
+        reply["deadline"] = deadline.into();
+        reply
+    };
+    let saturated = jiff::Timestamp::MAX.to_string();
+    verify(&replace_deadline(5, HOLD_5, &saturated)).unwrap();
+    assert_error(&replace_deadline(5, HOLD_5, "9999-12-30T22:00:00.8Z"), "`deadline`");
+    assert_error(&replace_deadline(6, HOLD_6, &saturated), "`deadline`");
+}

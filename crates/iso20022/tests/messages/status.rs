@@ -3,7 +3,8 @@
 use jiff::Timestamp;
 use uuid::Uuid;
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
+    Body, PaymentStatus, ReportContext, ReportSummary, SavedReport, StatusQuery, StatusReport,
+    parse_message,
 };
 use zledger_types::{Position, Reason, RegionId, Status, Transfer, TransferRecord};
 
@@ -232,4 +233,24 @@ fn a_query_is_compared_with_the_date_of_a_version_2_payment() {
     let query = format!("<OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{date}</OrgnlTxRef>");
     let status = answer_query(&query.replace("03-01", "03-02"), &[transfer]);
     assert_ne!(status, "ACSC", "the answer is about another payment");
+}
+
+/// A known issue: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.
+#[test]
+#[should_panic(expected = "OrgnlTxId differs from the receipt")]
+fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
+    let (ledger, message) = (Ledger::new(), edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]));
+    let transfer = ledger.create_transfer(&parse_instruction(message.clone()).unwrap());
+    let position = Position { height: 1, index: 0 };
+    let record = TransferRecord { transfer, status: Status::Settled, position };
+    let mut transaction = parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"))
+        .create_report(&[&record], ledger.get_query_context());
+    transaction.ids.transaction_id = Some("T-2".into());
+    let original = parse_message(message.as_bytes()).unwrap().header;
+    let report =
+        StatusReport { original, transactions: Ok(vec![transaction]), receipts: Vec::new() };
+    let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+    let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+    let transfers = [Some(&record.transfer)].into_iter();
+    SavedReport::parse(&bytes).unwrap().check_transfers(transfers, &ledger.genesis).unwrap();
 }

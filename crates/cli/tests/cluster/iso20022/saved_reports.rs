@@ -1,10 +1,11 @@
 //! `audit verify-receipt` compares all that a pacs.002 says about a payment with its receipt.
 
 use zledger_client::api::Uuid;
+use zledger_iso20022::ReportSummary;
 
 use super::payment::{Payment, format_message};
 use super::{BICS, start_cluster};
-use crate::support::CURRENCY;
+use crate::support::{CURRENCY, build_transfer};
 
 const VERIFY: &str = "audit verify-receipt report.xml --trust-root trust-root.json";
 
@@ -33,6 +34,7 @@ async fn each_edit_of_a_saved_report_fails() {
         (&sent, ">T-1<", ">T-2<", "OrgnlTxId differs"),
         (&sent, ">AM04<", ">AC04<", "Rsn/Cd differs"),
         (&sent, ">pacs.008", ">pacs.009", "OrgnlMsgNmId differs"),
+        (&sent, ">pacs.008", ">pacs.004", "OrgnlMsgNmId differs"),
         (&sent, "<TxSts>", "<ChrgsInf>9</ChrgsInf><TxSts>", "contains ChrgsInf"),
         (&sent, "<TxSts>", "<OrgnlTxId>T-2</OrgnlTxId><TxSts>", "more than one OrgnlTxId"),
         (&sent, "<TxSts>", "paid<TxSts>", "contains text"),
@@ -46,6 +48,11 @@ async fn each_edit_of_a_saved_report_fails() {
         std::fs::write(&path, report.replacen(old, new, 1)).unwrap();
         let output = cluster.run_failing(VERIFY).await;
         assert!(output.contains(expected), "{output}");
+    }
+    for (id, name) in [(">E<", "EndToEndId"), (">T-1<", "TxId"), (">I-1<", "InstrId")] {
+        std::fs::write(&path, sent.replacen(id, ">NOTPROVIDED<", 1)).unwrap();
+        let output = cluster.run_text(VERIFY).await;
+        assert!(output.contains(&format!("Orgnl{name} is not verified")), "{output}");
     }
     let ids = format!("<OrgnlTxId>T-1</OrgnlTxId><ClrSysRef>{}</ClrSysRef>", settled.uetr.simple());
     let query =
@@ -64,4 +71,35 @@ async fn each_edit_of_a_saved_report_fails() {
     }
     let (_, output) = send_message("bank-1", message.replace("I-1", "I-2")).await;
     assert!(output.contains("OrgnlInstrId is not verified"), "{output}");
+}
+
+#[tokio::test]
+async fn json_transfer_answers_only_a_query_whose_report_verifies() {
+    let cluster = start_cluster(1).await;
+    let client = cluster.get_client("bank-1");
+    let mut transfer = build_transfer("sg:1:1", "sg:2:1", 5);
+    transfer.reference = Some("INVOICE-2".into());
+    client.send_transfer(&transfer).await.unwrap();
+    for id_name in ["ClrSysRef", "OrgnlUETR"] {
+        for (name, value, expected) in [
+            ("OrgnlEndToEndId", "INVOICE-1", "PDNG"),
+            ("OrgnlTxId", "T-1", "PDNG"),
+            ("OrgnlInstrId", "I-1", "PDNG"),
+            ("OrgnlEndToEndId", "INVOICE-2", "ACSC"),
+            ("OrgnlEndToEndId", "NOTPROVIDED", "ACSC"),
+        ] {
+            let query = format!(
+                "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><TxInf><{name}>{value}</{name}>\
+                 <{id_name}>{}</{id_name}></TxInf></FIToFIPmtStsReq>",
+                transfer.id
+            );
+            let report = client.send_iso20022("sg", query.clone()).await.unwrap();
+            assert_eq!(ReportSummary::parse(&report).unwrap().group.status, expected, "{query}");
+            if expected == "ACSC" {
+                std::fs::write(cluster.get_directory().join("report.xml"), report).unwrap();
+                let output = cluster.run_text(VERIFY).await;
+                assert!(!output.contains("not verified"), "{output}");
+            }
+        }
+    }
 }
