@@ -18,6 +18,8 @@ every upgrade was simpler, but would have left a large ledger without feeds mean
 **Tests.** `derived::open_file_that_another_owners_overwrites_is_corrupt` and
 `compatibility::foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_used`. The
 compatibility test now allows a derived file's header to change, and still requires the rest.
+The script that found the bug expects an answer directly after its copy. That read now gets 503, and a
+retry gets the right balances.
 
 **Cost and limits.** One more read of 32 bytes for each read of a derived file, which was not timed.
 Foreign bytes under a file's own header are still not found. Beside a snapshot of an earlier release,

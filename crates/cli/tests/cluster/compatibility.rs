@@ -93,7 +93,8 @@ async fn stored_activity_index_is_read_instead_of_rebuilt() {
 #[tokio::test]
 async fn foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_used() {
     let cluster = start_set("0.1.0", |root| {
-        let [target, source] = REGIONS.map(|region| get_data_directory(root, region));
+        // The source has the longer index, so no file appears truncated.
+        let [source, target] = REGIONS.map(|region| get_data_directory(root, region));
         for name in fs::read_dir(&source).unwrap().map(|entry| entry.unwrap().file_name()) {
             if name.to_str().unwrap().starts_with("derived-activity-level") {
                 fs::copy(source.join(&name), target.join(&name)).unwrap();
@@ -101,7 +102,10 @@ async fn foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_u
         }
     })
     .await;
-    replies::compare_replies(&cluster).await;
+    let (expected, _) = cluster.get_balances("fra:4:1000").await;
+    let path = "/v1/accounts/fra:4:1000/statement?limit=1";
+    let statement = replies::SavedReply::fetch(&cluster, "fra", path).await.body;
+    assert_eq!(statement["closing_balance"], expected.to_string());
 }
 
 #[test]
@@ -178,6 +182,7 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
     let heights = list_snapshot_heights(cluster.get_directory(), region);
     let [_, delta_height] = heights[..] else { panic!("the snapshot heights are {heights:?}") };
     let log = cluster.read_log(&ReplicaName::new(region, 0));
+    assert!(!log.contains("the activity index is of another history"), "{region} discarded it");
     let loads: Vec<_> = log.lines().filter(|line| line.contains("loaded the state")).collect();
     let expected = format!("applied_index={delta_height} ");
     assert!(matches!(loads[..], [line] if line.contains(&expected)), "{loads:?}");

@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
+use zledger_types::encoding::Format;
 use zledger_types::*;
 
 use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
@@ -354,6 +355,16 @@ fn reads_match_the_model_at_any_lag_and_after_restarts() {
         model.check_reads();
     }
     assert_eq!(model.history.files.activity.get_node_counts().len(), 3);
+    let history = &model.history;
+    let read_block = |height| {
+        let block = history.scan_blocks(height..=height).next().unwrap()?;
+        Ok(Some(ExecutedBlock::new(
+            block.block.clone(),
+            BlockRecord::decode(&block.record.encode())?,
+            None,
+        )))
+    };
+    assert!(history.files.activity.matches_blocks(history.get_height(), read_block).unwrap());
 }
 
 #[test]
