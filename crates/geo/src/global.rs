@@ -432,7 +432,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             let status = self.consensus.get_status();
             let committed =
                 message.get_entries().iter().filter(|it| it.index <= status.commit_index);
-            self.catch_up.record_sent(committed.map(|entry| entry.payload.len()).sum());
+            committed.for_each(|entry| self.catch_up.record_sent(entry.payload.len()));
             let summary = LogSummary::new(&self.log.get_view().global, &status);
             let mut send = |content| router.send(RegionId(member), Lane::Control, content, outputs);
             if !self.is_abstaining || message.get_promise().is_none() {

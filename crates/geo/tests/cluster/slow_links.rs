@@ -79,3 +79,31 @@ fn global_leader_is_elected_and_stays_at_long_round_trips() {
         assert_eq!(cluster.regions[1].view.global.term, term, "leadership is stable");
     }
 }
+
+#[test]
+fn region_catches_up_with_large_checkpoints_while_heads_are_delayed() {
+    let mut cluster = start_cluster_with_large_heads();
+    cluster.network.bytes_per_ms = 80;
+    cluster.network.isolate_region(2);
+    cluster.run_for(30_000);
+    cluster.network.heal_links();
+    let first_number = cluster.get_checkpoint_number(0);
+    cluster.run_with_load(45_000);
+    let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
+    assert!(latest >= first_number + 40, "the catch-up stopped the checkpoints at {latest}");
+    assert!(latest <= lagging + 3, "region 2 is at checkpoint {lagging} of {latest}");
+}
+
+/// A known issue: the pacer takes delays that are no queue, such as retransmissions, for one.
+#[test]
+#[should_panic(expected = "the catch-up is limited on a fast link")]
+fn random_delays_do_not_limit_the_catch_up() {
+    let mut cluster = start_cluster_with_large_heads();
+    cluster.network.isolate_region(2);
+    cluster.run_for(30_000);
+    cluster.network.heal_links();
+    cluster.network.faults.delay_probability = 0.5;
+    cluster.run_with_load(10_000);
+    let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
+    assert!(latest <= lagging + 3, "the catch-up is limited on a fast link");
+}
