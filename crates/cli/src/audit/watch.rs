@@ -93,6 +93,10 @@ fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()>
         match (&region.unavailable, &region.unchecked_replicas[..]) {
             (Some(cause), _) => writeln!(output, "not checked: {cause}")?,
             (None, []) => {}
+            // A finding ends the check of its region, whichever replicas have answered.
+            (None, indexes) if region.replica_count == 0 => {
+                writeln!(output, "not checked: replicas {indexes:?} of {name}, after a finding")?
+            }
             (None, indexes) => writeln!(
                 output,
                 "not checked: replicas {indexes:?} of {name} answered at no URL of the cluster file"

@@ -432,13 +432,16 @@ impl Servers {
 
     /// Runs `zledger audit` in the directory, with `--json` and the space-separated `arguments`.
     pub fn run_audit(&self, arguments: &str) -> Run {
+        self.run_audit_as_text(&format!("{arguments} --json"))
+    }
+
+    pub fn run_audit_as_text(&self, arguments: &str) -> Run {
         let mut zledger = Command::new(env!("CARGO_BIN_EXE_zledger"));
         zledger
             .current_dir(self.directory.path())
             .env("XDG_STATE_HOME", self.get_path("user-state"))
             .arg("audit")
-            .args(arguments.split(' '))
-            .arg("--json");
+            .args(arguments.split(' '));
         let output = zledger.output().unwrap();
         let [stdout, stderr] =
             [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());

@@ -400,3 +400,12 @@ fn admission_of_a_rollback_does_not_hide_its_evidence() {
     expect_findings(&servers, &["sg"], "rollback", "a certified head");
     servers.verify_evidence("state.evidence.json").expect_findings(&["sg"], "rollback", "");
 }
+
+#[test]
+fn replicas_of_a_forked_region_are_not_called_unreachable() {
+    let servers = start_and_pin(10);
+    servers.serve_chains(&execute_forked_rounds(create_genesis(1), 10));
+    let run = servers.run_audit_as_text("watch --cluster cluster.json --state state --once");
+    assert_eq!(run.status, 3, "{run:?}");
+    assert!(!run.stdout.contains("answered at no URL"), "{run:?}");
+}
