@@ -34,6 +34,14 @@ destination has consumed more parcels than the source can prove anything about.
 An honest source also waits until all other regions have stopped the destination. It then has their last
 heads of it, and checkpoints can omit it, as they must once `resolved` exceeds its checkpointed `decided`.
 
+The first version read only the highest known heads. An independent test replaced the deciding one with a
+higher head of the restored chain, and got a refund of a hold whose credit a checkpoint proved. A refund now
+waits for a checkpoint that shows the other regions' stops, and for a search of every checkpoint since the
+hold (`hold_that_an_earlier_checkpoint_shows_as_credited_is_not_refunded`). It also got a refund of a credited hold
+from a destination that had just been restored, since a stopped source raises no alarm. Such a chain now
+answers only once a checkpoint covers it (`restored_destination_that_no_checkpoint_covers_causes_no_refund`),
+which may never happen if the other regions are all stopped. The model found neither case, and has neither guard.
+
 ## Holds that no evidence decides
 
 | Case | Why |

@@ -29,6 +29,8 @@ use crate::{GatewayOutput, GatewayStore};
 const QUERY_INTERVAL_MS: u64 = 2000;
 /// The number of holds that one answer refunds.
 const MAX_REFUND_COUNT: u64 = 128 * MAX_PARCEL_SIZE as u64;
+/// The number of checkpoints that one poll searches for decisions.
+const MAX_SEARCHED_CHECKPOINT_COUNT: usize = 64;
 
 /// A region's statement that the head is on its surviving chain.
 #[derive(Serialize)]
@@ -69,6 +71,8 @@ pub(crate) struct ChannelClosure {
     genesis: Arc<Genesis>,
     /// A height at which protocol version 3 is active. A lower head may not be final.
     activated_height: Option<u64>,
+    /// See [`GatewayConfig::restore_height`](crate::GatewayConfig::restore_height).
+    restore_height: u64,
     /// Indexed by region.
     exchanges: Vec<Exchange>,
 }
@@ -84,12 +88,70 @@ struct Exchange {
     proposed_count: u64,
     /// The last cause that was logged for an answer that ended no hold.
     logged_cause: Option<&'static str>,
+    search: CheckpointSearch,
+}
+
+/// Finds the most holds that any checkpoint shows as decided. The latest one does not suffice,
+/// because a higher head of a restored chain replaces the head that decided them.
+#[derive(Default)]
+struct CheckpointSearch {
+    next_number: Option<u64>,
+    decided_count: u64,
+}
+
+impl CheckpointSearch {
+    /// Advances the search. Returns its result once no checkpoint with a head of `peer` is missing.
+    fn poll_decided_count(
+        &mut self,
+        view: &RegionView,
+        peer: RegionId,
+        store: &impl GatewayStore,
+    ) -> io::Result<Option<u64>> {
+        let (region, latest_number) = (view.membership.region, view.global.get_checkpoint_number());
+        if !has_alarm(view, peer) {
+            return Ok(Some(0));
+        }
+        let first_number = match self.next_number {
+            Some(number) => number,
+            None => find_first_covering_checkpoint(view, peer, store)?,
+        };
+        let next_number = self.next_number.insert(first_number);
+        for number in (first_number..=latest_number).take(MAX_SEARCHED_CHECKPOINT_COUNT) {
+            let cut = store.read_checkpoint(number)?.cut;
+            let count = cut.get_channel(peer, region).map_or(0, |side| side.decided_count);
+            (self.decided_count, *next_number) = (self.decided_count.max(count), number + 1);
+        }
+        let empty_cut = Cut(vec![None; view.peers.len()]);
+        let cut = view.global.latest_checkpoint.as_ref().map_or(&empty_cut, |it| &it.cut);
+        let is_complete = *next_number > latest_number && have_others_stopped(view, cut, peer);
+        Ok(is_complete.then_some(self.decided_count))
+    }
+}
+
+/// Returns the number of the first checkpoint that covers the oldest open hold for `peer`. No
+/// earlier cut can have decided it.
+fn find_first_covering_checkpoint(
+    view: &RegionView,
+    peer: RegionId,
+    store: &impl GatewayStore,
+) -> io::Result<u64> {
+    let mut numbers = 1..view.global.get_checkpoint_number() + 1;
+    while !numbers.is_empty() {
+        let middle = numbers.start.midpoint(numbers.end);
+        let cut = store.read_checkpoint(middle)?.cut;
+        let side = cut.get_channel(view.membership.region, peer);
+        match side.is_some_and(|it| it.sent_count > view.peers[peer.index()].resolved_count) {
+            true => numbers.end = middle,
+            false => numbers.start = middle + 1,
+        }
+    }
+    Ok(numbers.start)
 }
 
 impl ChannelClosure {
-    pub fn new(genesis: Arc<Genesis>) -> Self {
+    pub fn new(genesis: Arc<Genesis>, restore_height: u64) -> Self {
         let exchanges = genesis.region_ids().map(|_| Exchange::default()).collect();
-        Self { genesis, activated_height: None, exchanges }
+        Self { genesis, activated_height: None, restore_height, exchanges }
     }
 
     pub fn handle_query(&mut self, from: RegionId, transfer: Transfer) {
@@ -116,8 +178,14 @@ impl ChannelClosure {
             return Ok(());
         }
         let activated_height = *self.activated_height.get_or_insert(view.height);
-        let is_selected =
-            !has_alarm(view, signer.region) || view.administration.has_resumed_local_writes;
+        let checkpoint = view.global.latest_checkpoint.as_ref();
+        let is_selected = match has_alarm(view, signer.region) {
+            true => view.administration.has_resumed_local_writes,
+            // A stopped source raises no alarm, so another region must have seen a restored chain.
+            false => {
+                checkpoint.map_or(0, |it| it.cut.get_height(signer.region)) >= self.restore_height
+            }
+        };
         let own_head = cut.0[signer.region.index()].as_ref();
         let own_head = own_head.filter(|it| is_selected && it.head.height() >= activated_height);
         for (peer, exchange) in self.genesis.region_ids().zip(&mut self.exchanges) {
@@ -158,9 +226,10 @@ impl Exchange {
         {
             return Ok(());
         }
+        let checkpointed_count = self.search.poll_decided_count(view, peer, store)?;
         if let Some(answer) = answer {
             let holds = read_open_holds(view, peer, MAX_PARCEL_SIZE, store)?;
-            match derive_outcomes(genesis, view, peer, &answer, &holds) {
+            match derive_outcomes(genesis, view, peer, &answer, &holds, checkpointed_count) {
                 Ok(parcels) => {
                     for parcel in parcels {
                         (self.proposed_count, self.next_query_ms) = (parcel.get_end(), 0);
@@ -198,18 +267,22 @@ fn can_close(view: &RegionView, peer: RegionId) -> bool {
     let region = view.membership.region;
     let kinds =
         [region, peer].map(|it| view.peers[it.index()].alarm.as_ref().map(|alarm| alarm.kind));
-    let has_stopped_peer = |other| {
-        other == region
-            || has_alarm(view, other)
-            || view.foreign_heads.get_channel(other, peer).is_some_and(|side| side.is_stopped)
-    };
     match kinds {
         [None, None] | [Some(AlarmKind::InvalidHead), _] | [_, Some(AlarmKind::InvalidHead)] => {
             false
         }
         [Some(_), _] => true,
-        [None, Some(_)] => (0..view.peers.len() as u8).map(RegionId).all(has_stopped_peer),
+        [None, Some(_)] => have_others_stopped(view, &view.foreign_heads, peer),
     }
+}
+
+/// Returns whether `cut` shows that every other region without an alarm has stopped `peer`.
+fn have_others_stopped(view: &RegionView, cut: &Cut, peer: RegionId) -> bool {
+    (0..view.peers.len() as u8).map(RegionId).all(|other| {
+        other == view.membership.region
+            || has_alarm(view, other)
+            || cut.get_channel(other, peer).is_some_and(|side| side.is_stopped)
+    })
 }
 
 /// Returns the endings that `answer` proves, or the cause why the first of the open `holds` has none.
@@ -219,6 +292,7 @@ fn derive_outcomes(
     peer: RegionId,
     answer: &FinalDecisions,
     holds: &[Transfer],
+    checkpointed_count: Option<u64>,
 ) -> Result<Vec<OutcomeParcel>, &'static str> {
     let (region, first_sequence) =
         (view.membership.region, view.peers[peer.index()].resolved_count);
@@ -236,6 +310,9 @@ fn derive_outcomes(
     // The endings so far may then be of other transfers than the final head's decisions.
     if has_alarm(view, region) && answer.certified.head.channels[peer.index()].is_stopped {
         return Err("both regions have lost history");
+    }
+    if first_sequence < checkpointed_count.ok_or("not all checkpoints have been searched yet")? {
+        return Err("a checkpoint shows that the destination decided this hold in a lost block");
     }
     let end = view.channels[peer.index()].closed_count.min(first_sequence + MAX_REFUND_COUNT);
     let create_parcel = |start| {

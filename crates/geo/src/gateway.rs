@@ -91,7 +91,7 @@ impl<S: GatewayStore> Gateway<S> {
             members: MemberExchange::new(genesis.clone(), region),
             acceptance: HeadAcceptance::default(),
             rollback: RollbackDetector::default(),
-            closure: ChannelClosure::new(genesis.clone()),
+            closure: ChannelClosure::new(genesis.clone(), restore_height),
             router: Router::new(genesis.clone(), signer),
             genesis,
             outputs: Outputs::default(),

@@ -500,3 +500,24 @@ async fn label_check_and_status_wait_longer_for_a_region_with_a_longer_timeout()
         assert!(output.status.success() && !has_timeout, "{output:?}");
     }
 }
+
+/// A known issue: the row omits its reference, and equals one that has the reference `net 1`.
+#[tokio::test]
+#[should_panic(expected = "another amount is accepted")]
+async fn split_amount_that_reads_as_a_reference_is_refused() {
+    assert_amount_is_refused("reference,amount", "net 1,250.50\n").await;
+}
+
+/// A known issue: `1250.50` is cut, and equals a file without a final newline.
+#[tokio::test]
+#[should_panic(expected = "another amount is accepted")]
+async fn file_that_is_cut_inside_an_unquoted_amount_is_refused() {
+    assert_amount_is_refused("amount", "125").await;
+}
+
+async fn assert_amount_is_refused(columns: &str, cells: &str) {
+    let cluster = start_funded_cluster().await;
+    let csv = format!("debit_account,credit_account,currency,{columns}\nsg:1:1,sg:2:1,EUR,{cells}");
+    let output = run_import(&cluster, "transfer", csv, &["--dry-run"]);
+    assert!(!output.status.success(), "another amount is accepted");
+}

@@ -98,6 +98,34 @@ fn hold_that_another_region_knows_as_credited_is_not_refunded() {
     assert_eq!(lose_certified_credit().regions[0].view.peers[FAULTY].refunded_count, 0);
 }
 
+/// Region 0 records a head of the restored chain that is higher than the one with the credit.
+#[test]
+fn hold_that_an_earlier_checkpoint_shows_as_credited_is_not_refunded() {
+    let mut cluster = Cluster::start();
+    cluster.regions[FAULTY].is_replay_paused = true;
+    cluster.submit_transfer(0, FAULTY);
+    cluster.run_for(1000);
+    cluster.network.isolate_region(0);
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.regions[FAULTY].is_replay_paused = false;
+    cluster.run_for(10_000);
+    let lost_height = cluster.regions[FAULTY].view.height;
+    cluster.network.cut_links(|_, _| true);
+    cluster.regions[FAULTY].config.restore_height = height + 1;
+    cluster.restore_region(FAULTY, height);
+    cluster.regions[FAULTY].is_replay_paused = true;
+    cluster.run_until(600_000, |it| it.regions[FAULTY].view.height > lost_height + 5);
+    cluster.network.heal_links();
+    cluster.network.isolate_region(1);
+    cluster.run_for(5000);
+    cluster.network.heal_links();
+    wait_for_own_alarm(&mut cluster);
+    cluster.run_for(10_000);
+    resume_local_writes(&mut cluster);
+    cluster.run_for(10_000);
+    assert_eq!(count_open(&cluster, 0, FAULTY), 1);
+}
+
 #[test]
 #[should_panic(expected = "the undelivered hold stays open")]
 fn undelivered_hold_behind_an_undecidable_one_is_refunded() {
@@ -153,4 +181,40 @@ fn decision_that_is_not_under_the_final_head_ends_no_hold() {
     assert_eq!(count_open(&cluster, 0, FAULTY), 1);
     cluster.regions[FAULTY].head_edit = |_| {};
     cluster.run_until(5000, Cluster::is_drained);
+}
+
+#[test]
+fn restored_destination_that_no_checkpoint_covers_causes_no_refund() {
+    let mut cluster = Cluster::start();
+    cluster.regions[0].is_replay_paused = true;
+    cluster.submit_transfer(FAULTY, 0);
+    cluster.run_for(1000);
+    cluster.network.isolate_region(0);
+    let heights = [0, FAULTY].map(|region| cluster.regions[region].view.height);
+    cluster.regions[0].is_replay_paused = false;
+    cluster.run_for(5000);
+    assert_eq!(cluster.regions[0].view.peers[FAULTY].decided_count, 1);
+    cluster.restore_region(FAULTY, heights[1]);
+    wait_for_own_alarm(&mut cluster);
+    cluster.regions[0].config.restore_height = heights[0] + 1;
+    cluster.restore_region(0, heights[0]);
+    cluster.network.isolate_region(1);
+    cluster.run_for(20_000);
+    assert_eq!(count_open(&cluster, FAULTY, 0), 1);
+}
+
+/// A known issue. The destination reports a refusal as held until it has recorded such a head.
+#[test]
+#[should_panic(expected = "the destination does not learn of the ending")]
+fn destination_records_that_a_stopped_source_has_ended_a_hold() {
+    let mut cluster = Cluster::start();
+    cluster.submit_transfer(FAULTY, 0);
+    decide_after_cut(&mut cluster);
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.run_for(5000);
+    roll_back(&mut cluster, height);
+    cluster.run_until(20_000, Cluster::is_drained);
+    cluster.run_for(10_000);
+    let head = &cluster.regions[0].view.foreign_heads.0[FAULTY].as_ref().unwrap().head;
+    assert_eq!(head.channels[0].resolved_count, 1, "the destination does not learn of the ending");
 }
