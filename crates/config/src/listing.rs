@@ -1,5 +1,7 @@
 //! What a replica remembers, outside its data directory, about the listing of replicas.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -22,6 +24,9 @@ pub struct ListingRecord {
     /// The listed key's signature of the TLS certificate, which identifies the replica even if the
     /// key is lost.
     pub certificate_signature: Option<ReplicaSignature>,
+    /// The last known advertised address of each added replica, by index.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peer_addresses: BTreeMap<u8, SocketAddr>,
 }
 
 impl ListingRecord {
@@ -34,6 +39,7 @@ impl ListingRecord {
             is_enforced: Administration::new(genesis).is_listing_enforced(),
             member_sets: Vec::new(),
             certificate_signature: None,
+            peer_addresses: BTreeMap::new(),
         }))
     }
 

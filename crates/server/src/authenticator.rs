@@ -13,6 +13,8 @@ use zledger_types::{
     Signer, SigningKey,
 };
 
+use crate::members::PeerAddresses;
+
 pub(crate) struct Authenticator {
     genesis: Arc<Genesis>,
     signer: Arc<Signer>,
@@ -100,6 +102,16 @@ impl Authenticator {
         let State { membership, record, .. } = &*self.lock_state();
         let initial = &membership.history.get_chain(membership.region)[..1];
         initial.iter().chain(&record.member_sets).map(|endorsed| endorsed.set.clone()).collect()
+    }
+
+    pub fn get_peer_addresses(&self) -> PeerAddresses {
+        self.lock_state().record.peer_addresses.clone()
+    }
+
+    /// Returns whether the record changed, and so needs [`Self::save_record`].
+    pub fn set_peer_addresses(&self, addresses: PeerAddresses) -> bool {
+        let stored = &mut self.lock_state().record.peer_addresses;
+        std::mem::replace(stored, addresses) != *stored
     }
 
     pub fn set_keys(&self, keys: &[SigningKey]) {

@@ -24,6 +24,9 @@ use crate::ports::ServerPorts;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// Advertised addresses, by replica index.
+pub(crate) type PeerAddresses = BTreeMap<u8, SocketAddr>;
+
 /// Where the other replicas of this region are.
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
@@ -34,6 +37,9 @@ pub(crate) struct PeerDirectory {
     configured: Vec<SocketAddr>,
     /// The replicas that have connected, and the address that each announced.
     announced: BTreeMap<u8, Option<SocketAddr>>,
+    /// The last known announcements, also those that peers relayed and those from before a restart.
+    /// Two replicas whose recorded addresses are both wrong cannot announce theirs to each other.
+    learned: PeerAddresses,
 }
 
 impl PeerDirectory {
@@ -44,6 +50,7 @@ impl PeerDirectory {
             recorded_sets: Vec::new(),
             configured,
             announced: BTreeMap::new(),
+            learned: BTreeMap::new(),
         }
     }
 
@@ -69,7 +76,26 @@ impl PeerDirectory {
 
     /// Returns whether the directory changed.
     pub fn record_announcement(&mut self, replica: u8, address: Option<SocketAddr>) -> bool {
+        self.learned.extend(address.map(|it| (replica, it)));
         self.announced.insert(replica, address) != Some(address)
+    }
+
+    /// Returns the addresses that replicas announced to this process, as lines of `INDEX ADDRESS`.
+    pub fn format_announcements(&self) -> String {
+        let format_line =
+            |(replica, address): (_, &Option<_>)| Some(format!("{replica} {}\n", (*address)?));
+        self.announced.iter().filter_map(format_line).collect()
+    }
+
+    /// Takes a peer's [`Self::format_announcements`]. Returns whether the directory changed.
+    pub fn record_relayed_announcements(&mut self, text: &str) -> bool {
+        let entries = text.lines().filter_map(|line| {
+            let (replica, address) = line.split_once(' ')?;
+            Some((replica.parse::<u8>().ok()?, address.parse::<SocketAddr>().ok()?))
+        });
+        let previous = self.learned.clone();
+        self.learned.extend(entries.filter(|(replica, _)| !self.announced.contains_key(replica)));
+        self.learned != previous
     }
 
     /// Returns the address of `replica` if it is to be dialled. The one that it announces outranks
@@ -84,8 +110,13 @@ impl PeerDirectory {
         if self.is_retired(replica) || (member.is_none() && announced.is_none()) {
             return None;
         }
+        let learned = self.learned.get(&replica).copied();
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
-        self.configured.get(usize::from(replica)).copied().or_else(|| *announced?).or_else(recorded)
+        self.configured
+            .get(usize::from(replica))
+            .copied()
+            .or_else(|| announced.copied().unwrap_or(learned))
+            .or_else(recorded)
     }
 }
 
@@ -155,6 +186,8 @@ pub(crate) struct MemberFollower {
 impl MemberFollower {
     /// Applies the sets that were loaded before any port opens, and later ones as they come.
     pub fn start(self, runtime: &tokio::runtime::Runtime) {
+        let learned = self.authenticator.get_peer_addresses();
+        self.peers.send_modify(|directory| directory.learned = learned);
         self.apply_state(&self.get_state());
         runtime.spawn(self.run());
     }
@@ -173,6 +206,10 @@ impl MemberFollower {
             let sets = self.authenticator.get_announced_sets();
             if !applied_sets.replace(sets.clone()).is_some_and(|it| Arc::ptr_eq(&it, &sets)) {
                 self.apply_announced_sets(&sets);
+            }
+            let learned = self.peers.borrow().learned.clone();
+            if self.authenticator.set_peer_addresses(learned) {
+                erase_at = Some(now);
             }
             if erase_at.take_if(|time| *time <= now).is_some()
                 && let Err(error) = tokio::task::block_in_place(|| self.update_files())
@@ -256,7 +293,13 @@ mod tests {
         let mut set = membership.get_current().clone();
         let (recorded_sets, configured, announced) =
             (vec![set.clone()], Vec::new(), BTreeMap::new());
-        let mut directory = PeerDirectory { membership, recorded_sets, configured, announced };
+        let mut directory = PeerDirectory {
+            membership,
+            recorded_sets,
+            configured,
+            announced,
+            learned: BTreeMap::new(),
+        };
         for (removed, expected) in [(0, [false; 4]), (1, [true, true, false, false])] {
             set.members.remove(&removed);
             directory.recorded_sets.push(set.clone());

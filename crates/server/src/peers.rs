@@ -7,6 +7,9 @@
 //! answers with its own once it has accepted that. A removed replica gets that answer too before
 //! the connection is closed, and so learns of its removal.
 //!
+//! From version 3 on, an empty frame precedes one with the addresses that other replicas have
+//! announced to the dialler.
+//!
 //! [`ReplicaProof`]: zledger_types::ReplicaProof
 
 use std::convert::Infallible;
@@ -315,9 +318,19 @@ impl Dialer {
         version: ProtocolVersion,
     ) -> io::Result<Infallible> {
         let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        let mut relayed = String::new();
+        self.directory.mark_changed();
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = self.directory.changed(), if version >= ProtocolVersion::V3 => {
+                    let announcements = self.directory.borrow().format_announcements();
+                    if announcements != relayed {
+                        write_frame(&mut stream, &[]).await?;
+                        write_frame(&mut stream, announcements.as_bytes()).await?;
+                        relayed = announcements;
+                    }
+                }
                 _ = self.frames.recv_many(&mut frames, 256) => {}
                 // The peer sends nothing, so a read ends only with the connection.
                 read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
@@ -391,6 +404,12 @@ impl Acceptor {
                 .send_if_modified(|directory| directory.record_announcement(replica, address));
             loop {
                 read_frame(&mut stream, &mut frame).await?;
+                if frame.is_empty() && version >= ProtocolVersion::V3 {
+                    read_frame(&mut stream, &mut frame).await?;
+                    let text = str::from_utf8(&frame).map_err(io::Error::other)?;
+                    self.directory.send_if_modified(|it| it.record_relayed_announcements(text));
+                    continue;
+                }
                 match PeerMessage::decode(&frame)?.into_input(replica) {
                     input @ Effect::Node(_) => {
                         let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;

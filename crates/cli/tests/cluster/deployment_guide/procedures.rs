@@ -30,12 +30,17 @@ fn edit_config(host: &Machine, edit: impl FnOnce(&mut ServerConfig)) {
     config.save(&path).unwrap();
 }
 
-/// Kills replica 2 of the region with `region_index`, and prepares replica 3 in its place as
-/// `docs/membership.md` says. Returns its URL.
-async fn prepare_replacement(deployment: &mut Deployment, region_index: usize) -> String {
+/// Kills replica 2 or 1 of the region with `region_index`, and prepares `replica` 3 or 4 in its place
+/// as `docs/membership.md` says. Returns its URL. `sg-4` and `fra-3` have the same ports.
+async fn prepare_replacement(
+    deployment: &mut Deployment,
+    region_index: usize,
+    replica: u8,
+) -> String {
     let Deployment { authority, hosts, services, port_claim, .. } = deployment;
     let [request_host, .., sign_host, _] = list_scripts();
-    let (name, host_index) = (format!("{}-3", REGIONS[region_index]), 3 * region_index + 2);
+    let (name, offset) = (format!("{}-{replica}", REGIONS[region_index]), usize::from(replica - 3));
+    let host_index = 3 * region_index + 2 - offset;
     services[host_index].kill().await.unwrap();
     let host = Machine::create(authority.0.parent().unwrap(), &name);
     host.run_script(request_host, &name).await;
@@ -47,11 +52,11 @@ async fn prepare_replacement(deployment: &mut Deployment, region_index: usize) -
     fs::rename(host.0.join(format!("etc/{name}.pem")), host.0.join("etc/tls.pem")).unwrap();
     hosts[host_index].send_file("etc/server.toml", &host, "etc");
 
-    let port = port_claim.local_addr().unwrap().port() + 13 + 2 * region_index as u16;
+    let port = port_claim.local_addr().unwrap().port() + 13 + 2 * (region_index + offset) as u16;
     let [api, peer] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let url = format!("https://{api}");
     edit_config(&host, |config| {
-        config.replica = 3;
+        config.replica = replica;
         config.data_directory.set_file_name(&name);
         config.runtime_directory.set_file_name(&name);
         (config.api_address, config.peer_address, config.wan_address) = (api, peer, peer);
@@ -65,7 +70,7 @@ async fn prepare_replacement(deployment: &mut Deployment, region_index: usize) -
 
 /// Replaces replica 2 of the region with `region_index`, and makes the new replica its leader.
 async fn replace_host(deployment: &mut Deployment, region_index: usize) {
-    let url = prepare_replacement(deployment, region_index).await;
+    let url = prepare_replacement(deployment, region_index, 3).await;
     let Deployment { hosts, clients: [operator, ..], services, .. } = deployment;
     let (region, host_index) = (REGIONS[region_index], 3 * region_index + 2);
     services[host_index] = hosts[host_index].start_service();
@@ -103,36 +108,77 @@ async fn regions_reconnect_through_leaders_that_were_added_during_an_outage() {
     settle_second_transfer(&deployment.clients).await;
 }
 
-#[tokio::test]
-async fn replacement_survives_a_mistyped_url_and_a_corrected_address() {
-    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
-    let mut deployment = deploy_ledger(directory.path()).await;
-    let url = prepare_replacement(&mut deployment, 0).await;
-    let Deployment { hosts, clients: [operator, ..], services, port_claim, .. } = &mut deployment;
-    let unused_address = port_claim.local_addr().unwrap();
-    let voter_url = format!("https://127.0.0.1:{}", unused_address.port() + 1);
-    let mistyped = format!("admin replace-replica sg 2 {voter_url} --timeout 60");
-    assert_failure(&run_command(&operator.0, &mistyped).await, "is a voter already");
-
+/// Adds the prepared replica with `url` as a learner with a wrong `peer_address`, to replace replica
+/// `old_index` of `sg`, and restarts it with the correct one.
+async fn add_learner_and_correct_address(deployment: &mut Deployment, old_index: usize, url: &str) {
+    let Deployment { hosts, clients: [operator, ..], services, port_claim, .. } = deployment;
     let set_address = |address: Option<SocketAddr>| {
-        edit_config(&hosts[2], |config| {
+        edit_config(&hosts[old_index], |config| {
             let address = address.unwrap_or(config.peer_address);
             config.advertise.as_mut().unwrap().peer_address = address.to_string();
         });
     };
-    set_address(Some(unused_address));
-    services[2] = hosts[2].start_service();
+    set_address(Some(port_claim.local_addr().unwrap()));
+    services[old_index] = hosts[old_index].start_service();
     let mut command = tokio::process::Command::new(BINARY);
-    command.args(["admin", "replace-replica", "sg", "2", &url, "--timeout", "60"]);
+    command.args([
+        "admin",
+        "replace-replica",
+        "sg",
+        &old_index.to_string(),
+        url,
+        "--timeout",
+        "60",
+    ]);
     let mut interrupted = command.current_dir(&operator.0).kill_on_drop(true).spawn().unwrap();
     wait_until("the learner is recorded", async || {
         run_admin(operator, "members sg").await.contains("learner")
     })
     .await;
     interrupted.kill().await.unwrap();
-    stop_service(&mut services[2]).await;
+    stop_service(&mut services[old_index]).await;
     set_address(None);
-    services[2] = hosts[2].start_service();
+    services[old_index] = hosts[old_index].start_service();
+}
+
+#[tokio::test]
+async fn replicas_with_corrected_addresses_form_a_majority() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    for (old_index, new_index) in [(2, 3), (1, 4)] {
+        let url = prepare_replacement(&mut deployment, 0, new_index).await;
+        add_learner_and_correct_address(&mut deployment, old_index, &url).await;
+        run_admin(&deployment.clients[0], &format!("replace-replica sg {old_index} {url}")).await;
+        for client in &deployment.clients[..2] {
+            edit_cluster_file(client, |file| {
+                let replicas = &mut file.regions.get_mut("sg").unwrap().replicas;
+                replicas.push(ReplicaEntry { url: url.clone(), data_directory: None });
+            });
+        }
+    }
+    let Deployment { hosts, clients: [_, payer, ..], services, .. } = &mut deployment;
+    services[0].kill().await.unwrap();
+    payer.run_script("zledger account open sg:1:1002 EUR --timeout 60", "").await;
+
+    for service in &mut services[1..3] {
+        stop_service(service).await;
+    }
+    (1..3).for_each(|index| services[index] = hosts[index].start_service());
+    payer.run_script("zledger account open sg:1:1003 EUR --timeout 60", "").await;
+}
+
+#[tokio::test]
+async fn replacement_survives_a_mistyped_url_and_a_corrected_address() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    let url = prepare_replacement(&mut deployment, 0, 3).await;
+    let Deployment { clients: [operator, ..], port_claim, .. } = &deployment;
+    let voter_url = format!("https://127.0.0.1:{}", port_claim.local_addr().unwrap().port() + 1);
+    let mistyped = format!("admin replace-replica sg 2 {voter_url} --timeout 60");
+    assert_failure(&run_command(&operator.0, &mistyped).await, "is a voter already");
+
+    add_learner_and_correct_address(&mut deployment, 2, &url).await;
+    let operator = &deployment.clients[0];
     // The second run finds every step done.
     for _ in 0..2 {
         let report = run_admin(operator, &format!("replace-replica sg 2 {url}")).await;
