@@ -40,7 +40,7 @@ impl RegionClock {
             !stepped.is_some_and(|it| it.is_near(step.first_sample.get_reading(now.monotonic_ms())))
         });
         if let Some(stepped) = stepped {
-            let (regions, first_sample) = (self.read_regions(now), create_sample(stepped));
+            let (regions, first_sample) = (self.read_last_regions(now), create_sample(stepped));
             let step = self.step.get_or_insert(Step { first_sample, is_contradicted: false });
             if !regions.is_empty() {
                 let opponent_count = regions.iter().filter(|it| !it.is_near(stepped)).count();
@@ -75,7 +75,7 @@ impl RegionClock {
                 Some(bounds)
             }
             (None, None) if self.is_contradicted() => {
-                Some(find_bounds(unix_ms, self.read_regions(now)))
+                Some(find_bounds(unix_ms, self.read_last_regions(now)))
             }
             (None, None) => Some(TimeBounds::UNKNOWN),
         };
@@ -112,7 +112,7 @@ impl RegionClock {
             return is_confirmed.then_some(agreed);
         };
         if agreed.is_near(reference) {
-            return Some(reference.clamp_to(agreed));
+            return Some(self.adjust_reference(reference, agreed, now));
         }
         let age_ms =
             self.step.as_ref().map_or(0, |it| it.first_sample.get_age_ms(now.monotonic_ms()));
@@ -124,6 +124,19 @@ impl RegionClock {
             let witness = self.read_regions(now).into_iter().find(|it| it.is_near(reference))?;
             Some(reference.clamp_to(witness)).filter(|it| agreed.is_ahead_of(*it))
         })
+    }
+
+    /// Moves `reference` to `agreed`, but not away from all sampled regions. Clocks that drift from
+    /// both those regions and the monotonic clock thus become a step.
+    fn adjust_reference(&self, reference: Reading, agreed: Reading, now: Now) -> Reading {
+        let adjusted = reference.clamp_to(agreed);
+        let regions = self.read_regions(now).into_iter().reduce(Reading::extend_to);
+        regions.map_or(adjusted, |it| adjusted.clamp_to(it.extend_to(reference)))
+    }
+
+    fn read_last_regions(&self, now: Now) -> Vec<Reading> {
+        let samples = self.list_last_region_samples(now);
+        samples.map(|(_, sample)| sample.get_reading(now.monotonic_ms())).collect()
     }
 
     /// Returns whether a majority of the regions has the time `agreed`, in samples younger than

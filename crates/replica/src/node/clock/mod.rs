@@ -118,7 +118,7 @@ impl RegionClock {
     /// Answers another replica of the region.
     pub fn create_replica_reply(&self, requested_at_ms: u64, now: Now) -> ClockReply {
         let monotonic_ms = now.monotonic_ms();
-        let regions = self.list_region_samples(now).map(|(&region, sample)| {
+        let regions = self.list_last_region_samples(now).map(|(&region, sample)| {
             (region, sample.get_reading(monotonic_ms), sample.get_age_ms(monotonic_ms))
         });
         let reading = Reading::from_exact(now.unix_ms);
@@ -244,6 +244,13 @@ impl RegionClock {
         let samples = self.regions.iter();
         samples
             .filter(move |(_, sample)| sample.get_age_ms(now.monotonic_ms()) <= MAX_REGION_AGE_MS)
+    }
+
+    /// Returns the expired samples if there is neither a current one nor a reference. They confirm
+    /// no time, but still contradict one.
+    fn list_last_region_samples(&self, now: Now) -> impl Iterator<Item = (&RegionId, &Sample)> {
+        let needs_expired = !self.has_reference() && self.list_region_samples(now).next().is_none();
+        self.list_region_samples(now).chain(self.regions.iter().filter(move |_| needs_expired))
     }
 
     fn get_majority(&self) -> usize {

@@ -34,6 +34,14 @@ impl Reading {
         self.earliest_ms.saturating_sub(other.latest_ms) > CLOCK_TOLERANCE_MS
     }
 
+    /// Returns the narrowest bounds that contain these and `other`.
+    pub fn extend_to(self, other: Self) -> Self {
+        Self {
+            earliest_ms: self.earliest_ms.min(other.earliest_ms),
+            latest_ms: self.latest_ms.max(other.latest_ms),
+        }
+    }
+
     /// Moves both bounds into those of `other`. A slow sample thus does not widen a precise one.
     pub fn clamp_to(self, other: Self) -> Self {
         let clamp = |time_ms: u64| time_ms.min(other.latest_ms).max(other.earliest_ms);
