@@ -249,3 +249,53 @@ fn among_version_1_voters_time_advances_and_ignores_a_short_step() {
         assert_eq!(actual, (TimeSource::Minority, expected_ms), "at {elapsed_ms} ms");
     }
 }
+
+#[test]
+fn drift_away_from_the_only_sampled_region_is_a_step() {
+    for (sign, expected_bounds) in [(1, None), (-1, Some([-20_000, -100]))] {
+        let mut clock = create_confirmed_clock(3);
+        for index in 0..=40 {
+            sample_regions(&mut clock, 100_000 + 1000 * index, &[0]);
+            sample_voters(&mut clock, 100_500 + 1000 * index, &[sign * 500 * index as i64; 3]);
+        }
+        let (_, error_ms) = measure_error(&clock, 140_500, sign * 20_000);
+        assert!(error_ms <= 100, "the time is {error_ms} ms ahead");
+        assert_eq!(measure_bounds(&clock, 140_500), expected_bounds);
+    }
+}
+
+#[test]
+fn time_stays_confirmed_while_the_only_sampled_region_or_both_drift() {
+    for (own_rate, other_rate) in [(0, 300), (0, -300), (300, 300), (-300, -300)] {
+        let mut clock = create_confirmed_clock(3);
+        for index in 0..=40 {
+            let (elapsed_ms, offset_ms) = (100_500 + 1000 * index as u64, own_rate * index);
+            sample_regions(&mut clock, elapsed_ms - 500, &[other_rate * index]);
+            sample_voters(&mut clock, elapsed_ms, &[offset_ms; 3]);
+            assert_eq!(measure_error(&clock, elapsed_ms, offset_ms).1, offset_ms);
+            assert_eq!(measure_bounds(&clock, elapsed_ms), None);
+        }
+    }
+}
+
+#[test]
+fn contradiction_outlasts_an_outage_and_the_restart_of_a_replica() {
+    for (offset_ms, expected) in [(HOUR_MS, [-100, HOUR_MS]), (-HOUR_MS, [-HOUR_MS, 100])] {
+        let (mut clock, mut restarted) = (create_clock(3), create_clock(3));
+        sample_voters(&mut clock, 0, &[offset_ms; 3]);
+        sample_regions(&mut clock, 0, &[0]);
+        let elapsed_ms = 2 * MAX_REGION_AGE_MS;
+        let now = create_now(elapsed_ms, offset_ms);
+        sample_voters(&mut clock, elapsed_ms, &[offset_ms; 3]);
+        sample_voters(&mut restarted, elapsed_ms, &[offset_ms]);
+        let reply = ClockMessage::Reply(clock.create_replica_reply(elapsed_ms, now));
+        restarted.handle_replica_reply(1, reply, now);
+        for mut clock in [clock, restarted] {
+            clock.accept_clocks(now);
+            assert_eq!(measure_bounds(&clock, elapsed_ms), Some(expected));
+            sample_voters(&mut clock, elapsed_ms + 1000, &[0; 3]);
+            clock.accept_clocks(create_now(elapsed_ms + 1000, 0));
+            assert_eq!(measure_bounds(&clock, elapsed_ms + 1000), None);
+        }
+    }
+}
