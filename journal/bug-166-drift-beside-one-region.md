@@ -15,3 +15,4 @@ confirmed although `va` contradicted it. Ahead, a valid transfer was refunded. B
 **Limit.** If the monotonic clocks drift too, as under an NTP slew on Linux, the wrong region sees exactly
 what the correct one sees. Only a third region can decide. Pausing both would let one region's clocks
 stop another's time.
+Expected failure: `drift_that_the_monotonic_clocks_share_is_not_confirmed`.

@@ -299,3 +299,16 @@ fn contradiction_outlasts_an_outage_and_the_restart_of_a_replica() {
         }
     }
 }
+
+/// A known issue. The only sampled region has the true time, and this region's wall and monotonic
+/// clocks both gain 300 ms a second.
+#[test]
+#[should_panic(expected = "the wrong time is confirmed")]
+fn drift_that_the_monotonic_clocks_share_is_not_confirmed() {
+    let mut clock = create_confirmed_clock(3);
+    for index in 0..=40 {
+        sample_regions(&mut clock, 100_000 + 1000 * index, &[-300 * index as i64]);
+        sample_voters(&mut clock, 100_500 + 1000 * index, &[0; 3]);
+    }
+    assert!(measure_bounds(&clock, 140_500).is_some(), "the wrong time is confirmed");
+}
