@@ -18,7 +18,8 @@ nothing. An unproven voter therefore also refuses a candidate whose log ends bef
 **Tests.** `double_rollback::disk_from_before_the_growth_of_its_region_waits_for_the_added_voters` and
 `voter_wait::member_that_recorded_added_voters_refuses_a_candidate_that_missed_them`.
 
-**Cost.** None in a running region. A cluster that is created again with the same trust root needs the
+**Cost.** None in a running region. One whose disks all predate the recorded set elects no leader, and so
+raises no alarm; `waiting_for` names the set. A cluster that is created again with the same trust root needs the
 earlier cluster's `listing-*.json` removed, if that one had changed its members or keys.
 
 **What remains.** If every voter of the earlier set is restored together with that file, nothing on

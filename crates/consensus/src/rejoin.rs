@@ -73,6 +73,8 @@ pub enum RejoinWait {
     },
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
+    /// The member's log ends before the recorded member set at this index, which a leader must have.
+    RecordedSet(u64),
     /// A restored log lacks the entries that an unrestored one has from this index on. One of the
     /// two is this member's.
     Restore(u64),
@@ -103,6 +105,11 @@ impl fmt::Display for RejoinWait {
                  for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
                  Resuming after a power cut); reachable: {reachable}",
                 Vec::from_iter(unreachable.iter())
+            ),
+            Self::RecordedSet(index) => write!(
+                formatter,
+                "waiting for a candidate with the member set of height {index}, which this host has \
+                 recorded; if every disk is older, see docs/backup.md, Restoring a region"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(

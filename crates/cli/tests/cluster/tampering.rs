@@ -175,7 +175,7 @@ impl Fixture {
     }
 
     /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
-    /// `held` is from [`Self::hold_transfer`], and must not move once its link is healed.
+    /// `held` is from [`Self::hold_transfer`], and must not be delivered once its link is healed.
     async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
         let cluster = &self.cluster;
         for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
@@ -250,8 +250,13 @@ impl Fixture {
         })
         .await;
 
+        if held.debit_account.get_region() == "sg" {
+            let reason = Some(zledger_client::api::Reason::ChannelStopped);
+            assert_eq!(cluster.wait_until_final(held).await, (OutcomeStatus::Refunded, reason));
+        } else {
+            assert_eq!(cluster.get_transfer(held).await.status, OutcomeStatus::Held);
+        }
         assert_eq!(list_counters().await, counters);
-        assert_eq!(cluster.get_transfer(held).await.status, OutcomeStatus::Held);
         let status = cluster.controller.get_status().await.unwrap();
         assert_eq!(status.list_exits().next(), None);
     }
@@ -325,6 +330,20 @@ async fn restore_that_a_removed_replica_leads_is_proven() {
     fixture.wait_until_checkpointed("sg", height).await;
 
     fixture.cluster.controller.cut(None, false).await.unwrap();
+    // The hosts' records of the removal prevent the restored disks' election, until they are lost too.
+    fixture.assert_success("dev restore-region --dir CLUSTER sg").await;
+    let replicas = fixture.cluster.topology.list_region_replicas("sg");
+    wait_until("the region names the lost member set", async || {
+        let status = fixture.cluster.get_replica_status(&replicas[0]).await;
+        status.and_then(|it| it.waiting_for).is_some_and(|it| it.contains("this host has recorded"))
+    })
+    .await;
+    fixture.cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        let key_path = fixture.cluster.load_config(replica).signing_key;
+        // The removed replica may have recorded nothing.
+        _ = fs::remove_file(key_path.with_file_name(format!("listing-{replica}.json")));
+    }
     fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
     if fixture.cluster.list_leader_first("sg").await[0].index != 2 {
         fixture

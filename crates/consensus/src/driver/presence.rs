@@ -109,7 +109,9 @@ impl<L: LogSource> Consensus<L> {
             return RejoinWait::Voters { reachable, unreachable, attestation_count };
         }
         match self.count_missing(get_trust) {
-            0 => RejoinWait::Election,
+            0 => (self.config.rejoin.and_then(|it| it.recorded_voters))
+                .filter(|it| self.raft.raft_log.last_index() < it.min_index)
+                .map_or(RejoinWait::Election, |it| RejoinWait::RecordedSet(it.min_index)),
             missing_count => RejoinWait::Members { reachable, missing_count },
         }
     }
