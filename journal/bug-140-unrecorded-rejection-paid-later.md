@@ -16,3 +16,6 @@ promised, and earlier releases answer `AM05`.
 
 **Cost.** One more rejected transfer in the feed. An `AM05` of an earlier release left no record,
 and cannot be made final.
+
+**For checkers.** Such a rejection has its original's `EndToEndId`, and `rejection_code` `AM05`. A checker that
+finds a derived id by `EndToEndId` must attribute the amended resend to that record.

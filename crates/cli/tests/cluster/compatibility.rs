@@ -106,6 +106,8 @@ async fn foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_u
     let path = "/v1/accounts/fra:4:1000/statement?limit=1";
     let statement = replies::SavedReply::fetch(&cluster, "fra", path).await.body;
     assert_eq!(statement["closing_balance"], expected.to_string());
+    assert_eq!(statement["opening_balance"], "0");
+    replies::compare_replies(&cluster).await;
 }
 
 #[test]

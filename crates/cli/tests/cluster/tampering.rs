@@ -330,6 +330,12 @@ async fn restore_that_a_removed_replica_leads_is_proven() {
     fixture.wait_until_checkpointed("sg", height).await;
 
     fixture.cluster.controller.cut(None, false).await.unwrap();
+    let config = fixture.cluster.load_config(&ReplicaName::new("sg", 0));
+    let genesis = zledger_config::load_trust_root(&config.trust_root).unwrap();
+    wait_until("the first host has recorded the removal", async || {
+        !zledger_config::ListingRecord::load(&config, &genesis).unwrap().member_sets.is_empty()
+    })
+    .await;
     // The hosts' records of the removal prevent the restored disks' election, until they are lost too.
     fixture.assert_success("dev restore-region --dir CLUSTER sg").await;
     let replicas = fixture.cluster.topology.list_region_replicas("sg");
