@@ -4,8 +4,9 @@ use zledger_types::{LinkMode, PeerView, RegionId, RegionView};
 
 /// A replay of fewer transfers than this ends too soon to need the priority.
 const LARGE_BACKLOG_COUNT: u64 = 50_000;
-/// After this long, mirrors proceed although the replay continues.
-const MAX_DEFERRAL_MS: u64 = 60_000;
+/// After this long, mirrors proceed although the replay continues. The backlog of four hours takes
+/// 260 s at the replay's lowest rate.
+const MAX_DEFERRAL_MS: u64 = 300_000;
 
 /// Tracks for how long a large backlog has been replaying.
 #[derive(Default)]

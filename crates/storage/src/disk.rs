@@ -74,6 +74,13 @@ pub trait File: Send + Sync + Debug {
     /// would delay the log's syncs. Writes are still durable only after [`Self::sync`].
     fn bypass_cache(&self) {}
 
+    /// Hints that this handle's reads load only the requested pages. The kernel's read-ahead can be
+    /// several MiB, which the log's syncs would wait for.
+    fn disable_read_ahead(&self) {}
+
+    /// Starts to load `range` into the cache.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())

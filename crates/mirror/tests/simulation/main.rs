@@ -99,11 +99,11 @@ fn old_checkpoint_is_served_while_a_scan_is_deferred() {
     (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
     let scan_count = count_scans(&cluster);
     cluster.seal(1, LARGE_CHANGE_COUNT);
-    cluster.run_until(70_000, |cluster| {
+    cluster.run_until(310_000, |cluster| {
         assert!(cluster.can_serve(0, 1));
         count_scans(cluster) > scan_count
     });
-    assert!(cluster.now_ms > 60_000, "the scan started at {} ms", cluster.now_ms);
+    assert!(cluster.now_ms > 300_000, "the scan started at {} ms", cluster.now_ms);
     cluster.run_until_current(6000, &[0]);
     assert!((0..400_000).step_by(137).all(|index| cluster.verify_read(0, 2, 1, index)));
 }

@@ -17,6 +17,8 @@ use crate::format::{
 const CHUNK_SIZE: usize = 64 << 10;
 /// If no sync drains the buffer before it reaches this size, the appender writes it.
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
+/// The unit of read-ahead. Larger reads of a cold outbox delay the log's syncs during a drain.
+const READ_AHEAD_BYTES: u64 = 256 << 10;
 
 /// Offsets exclude the file header.
 #[derive(Debug)]
@@ -59,6 +61,7 @@ impl BlockFile {
         } else {
             open_truncated(disk, name, magic, item_size, length, owner)?
         };
+        file.disable_read_ahead();
         Ok(Self {
             file,
             header: encode_header(magic, [item_size, owner]),
@@ -112,7 +115,18 @@ impl BlockFile {
                 .file
                 .report_corruption(0, "the header changed after the file was opened"));
         }
+        self.read_ahead(range);
         Ok(bytes)
+    }
+
+    /// Prefetches the unit after the one that a read of `range` has entered. The rule has no state,
+    /// so it serves any number of sequential readers, such as a backlog's sender and its executor.
+    fn read_ahead(&self, range: Range<u64>) {
+        let [first, last] = [range.start, range.end].map(|offset| offset / READ_AHEAD_BYTES);
+        if first < last {
+            let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
+            self.file.prefetch_range(start..start + READ_AHEAD_BYTES);
+        }
     }
 
     /// Returns the data of the blocks between consecutive `offsets`, with one read if all are written.

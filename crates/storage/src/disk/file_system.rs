@@ -209,7 +209,17 @@ impl File for FileSystemFile {
 
     fn bypass_cache(&self) {
         self.bypasses_cache.store(true, Ordering::Relaxed);
+        self.disable_read_ahead();
+    }
+
+    fn disable_read_ahead(&self) {
         _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        if let size @ Some(_) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+            _ = rustix::fs::fadvise(&self.file, range.start, size, rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

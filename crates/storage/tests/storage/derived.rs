@@ -195,3 +195,29 @@ fn open_file_that_another_owners_overwrites_is_corrupt() {
         assert_corruption(records.read_range(0..1), name);
     }
 }
+
+/// The kernel's own read-ahead of a cold outbox delayed the log's syncs during a drain.
+#[test]
+fn sequential_read_of_evicted_records_loads_a_bounded_range_ahead() {
+    const RECORD_SIZE: u64 = 8 << 10;
+    let read_device_bytes = || {
+        let text = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    // The default temporary directory may be in memory.
+    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+    let disk = Arc::new(FileSystemDisk::new(directory.path()).unwrap());
+    let records = RecordFile::open(disk, "records", 0, 1).unwrap();
+    (0..1024).for_each(|_| records.append(&[1; RECORD_SIZE as usize]).unwrap());
+    records.sync().unwrap();
+    let file = std::fs::File::open(directory.path().join("records")).unwrap();
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let initial_bytes = read_device_bytes();
+    for index in 0..512 {
+        assert_eq!(records.read(index).unwrap().len() as u64, RECORD_SIZE);
+        let loaded_bytes = read_device_bytes() - initial_bytes;
+        let ahead_kib = loaded_bytes.saturating_sub((index + 1) * RECORD_SIZE) >> 10;
+        assert!(ahead_kib <= 768, "{ahead_kib} KiB are loaded beyond record {index}");
+    }
+}
