@@ -19,6 +19,31 @@ earlier one is found by looking up further ids: 256, or at least 4 in a message 
 
 **Cost.** Up to 256 more lookups for a payment without UETR and `TxId`.
 
-**Limit.** A record from before version 3 is missed if more payments before it were removed than
-those further ids. All 8,192 ids for each `EndToEndId` would be 67 million lookups for one message.
-`versions::a_version_2_payment_is_found_after_any_number_of_removals` is expected to fail.
+## Records from before version 3
+
+The further ids missed a record if more payments before it were removed. Looking up all 8,192 ids of
+each `EndToEndId` would be 67 million lookups for one message.
+
+**Fix.** Such a record now has a key of its type and `EndToEndId`, which the rebuild at the upgrade
+adds (`iso20022/src/search.rs`).
+
+| Records with the key | Search |
+|---|---|
+| None, or none with an amount of the message | Nothing more |
+| Few | Their ids are compared with the id of each of the 8,192 indexes, for at most 1,024 `EndToEndId` of a message |
+| More than were read | All 8,192 ids are looked up, for at most 16 `EndToEndId` of a message |
+| Beyond those limits | `PDNG` `NARR`, unless the resend is unchanged. The next resend searches these first |
+
+Comparing all 8,192 `EndToEndId` of a message took 16 s in the dev profile on a loaded machine, which
+exceeds a client's timeout. The submission is conditional on that key, or on all the ids, so a concurrent original is seen too. A
+client accepts the receipt of a record at any index.
+
+**Tests.** `versions::a_version_2_payment_is_found_after_any_number_of_removals` was expected to fail,
+and passes. `a_large_message_settles_beside_equal_version_2_payments`,
+`a_payment_is_not_paid_after_an_incomplete_search` and
+`compatibility::payments::version_2_payment_without_ids_is_found_at_the_last_index_of_its_message`
+fail without the search.
+
+**Cost.** Two more index entries for each such record. A new payment without UETR and `TxId` costs
+8,192 hashes or lookups if the bank has such records with its `EndToEndId`, and a pass over their
+index entries.

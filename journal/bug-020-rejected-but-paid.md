@@ -19,3 +19,7 @@ new ones, for `BIC`, `BICOrBEI` and `ChrgsInf/Pty`.
 
 **Cost.** If `CreDtTm` has no offset, such a bank's placeholder payments stay `AM05` for 14 hours
 after the activation, as they were under 0.1.0.
+
+**Seen failing.** Each part of the fix was reverted in turn. Without the placeholder's id at version 1,
+the first test fails. Without the `CreDtTm` check, the first two do. With only the message's own
+element names, the third does, and so does `resends::a_resend_may_have_the_elements_of_any_schema_version`.

@@ -13,5 +13,17 @@ its receiver. For earlier records, a pacs.028 reads 256 ids in all, and at least
 **Test.** `queries::a_payment_is_found_after_unrecorded_ones` and
 `iso20022::queries::receiver_finds_its_payment_at_any_index_of_a_message` failed without the fix.
 
-**Limit.** An earlier record beyond those ids is missed; a received one would need 8,192 lookups for
-each member. `a_version_2_payment_is_found_after_any_number_of_unrecorded_ones` is expected to fail.
+## Records from before version 3
+
+An earlier record beyond those ids was still `AG09`.
+
+**Fix.** A query uses the search of [bug 17](bug-017-resend-without-rejected-payment.md). Each such record has its key
+in the scope of the receiving bank too, so the other members' ids are looked up only if they can
+match. A query whose search is incomplete is `PDNG` `NARR`.
+
+**Tests.** `a_version_2_payment_is_found_after_any_number_of_unrecorded_ones` was expected to fail, and
+passes. `a_payment_is_not_denied_after_an_incomplete_search` and the cluster test of bug 17 fail without
+the search.
+
+**Cost.** One pacs.028 can search 128 pairs of `MsgId` and a common `EndToEndId` among sent payments,
+and 256 divided by the number of members among received ones. Further ones need another message.

@@ -12,6 +12,7 @@ use crate::identification::hash_ids;
 use crate::party::Party;
 use crate::resemblance::are_different;
 use crate::resend::{Resolution, describe_ambiguity, describe_conflict};
+use crate::search::IdSequence;
 use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
@@ -42,8 +43,11 @@ pub struct Instruction {
     pub(crate) content: Content,
     pub(crate) settlement_date: Option<String>,
     pub(crate) message: Arc<MessageDetails>,
-    /// Without UETR and `TxId`: the first transfer ids of this `MsgId` and `EndToEndId`.
+    /// Without UETR and `TxId`: the first transfer ids of this `MsgId` and `EndToEndId`, and then
+    /// those that [`extend_lookup`](crate::extend_lookup) has added.
     pub(crate) sibling_ids: Option<Arc<[TransferId]>>,
+    /// Whether a record of this payment can have an id that `sibling_ids` lacks.
+    pub(crate) is_search_incomplete: bool,
     /// The transfer id that `TxId` would determine, if the UETR determines another.
     pub(crate) id_without_uetr: Option<TransferId>,
     /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
@@ -54,6 +58,8 @@ pub struct Instruction {
 /// What all payments of a message have in common.
 #[derive(Debug)]
 pub(crate) struct MessageDetails {
+    /// `MsgId`.
+    pub id: String,
     /// The ids in the group header's `SttlmAcct`.
     pub settlement_accounts: Vec<String>,
     /// The earliest Unix time that `CreDtTm` can mean.
@@ -158,7 +164,21 @@ impl Instruction {
             && are_different(
                 self.find_second_id(&self.details).zip(self.find_second_id(&recorded)),
             );
-        has_id && !has_other_id && self.has_content_of(transfer)
+        // A client that checks a report has no lookup that extends `sibling_ids`.
+        let has_later_id = || {
+            let sequence = self.get_id_sequence().filter(|_| recorded.origin.is_none());
+            sequence.is_some_and(|it| it.list_ids().any(|id| id == transfer.id))
+        };
+        !has_other_id && self.has_content_of(transfer) && (has_id || has_later_id())
+    }
+
+    /// Returns `None` if the payment has a UETR or a `TxId`.
+    pub(crate) fn get_id_sequence(&self) -> Option<IdSequence> {
+        self.sibling_ids.as_ref().map(|_| IdSequence {
+            payment_type: self.details.payment_type,
+            message_id: self.message.id.clone(),
+            end_to_end_id: self.details.end_to_end_id.clone(),
+        })
     }
 
     /// Without UETR and `TxId`: returns the transfer id, independent of the payment's index, under

@@ -12,18 +12,19 @@ use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, 
 use crate::amount::{Decimal, read_amount};
 use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
-use crate::identification::{derive_fallback_id, read_id};
+use crate::identification::read_id;
 use crate::instruction::MessageDetails;
 use crate::party::Party;
 use crate::resend::Resolution;
 use crate::schedule::{parse_day, parse_earliest_time_ms};
+use crate::search::IdSequence;
 use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
 
-/// The number of transfer ids, beyond those of its own payments, under which a message is searched
-/// for payments that have no recorded fingerprint: in total, and for one `EndToEndId`.
+/// The number of transfer ids, beyond those of its own payments, that the first lookup of a message
+/// has: in total, and for one `EndToEndId`.
 const EXTRA_ID_BUDGET: usize = 4096;
 const EXTRA_ID_COUNTS: [usize; 2] = [4, 256];
 
@@ -46,13 +47,13 @@ pub(crate) fn read_payments(
     let accounts = group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
     let creation_time = header.find_text("CreDtTm").unwrap_or_default();
     let details = MessageDetails {
+        id: message_id.to_owned(),
         settlement_accounts: accounts.map(|account| account.id.to_string()).collect(),
         creation_time_ms: creation_time.and_then(parse_earliest_time_ms),
         duplicate_flag: envelope.duplicate_flag,
         is_copy: envelope.is_copy,
     };
     let reader = PaymentReader {
-        message_id,
         message: Arc::new(details),
         payment_type,
         group_agents: [
@@ -97,8 +98,9 @@ fn assign_transfer_ids(
     for (end_to_end_id, indexes) in &groups {
         let [min_count, max_count] = EXTRA_ID_COUNTS;
         let id_count = indexes.len() + (EXTRA_ID_BUDGET / groups.len()).clamp(min_count, max_count);
-        let derive_id = |count| derive_fallback_id(payment_type, message_id, end_to_end_id, count);
-        let sibling_ids: Arc<[_]> = (0..id_count).map(derive_id).collect();
+        let (message_id, end_to_end_id) = (message_id.to_owned(), (*end_to_end_id).to_owned());
+        let sequence = IdSequence { payment_type, message_id, end_to_end_id };
+        let sibling_ids: Arc<[_]> = sequence.list_ids().take(id_count).collect();
         for (&index, &id) in indexes.iter().zip(&*sibling_ids) {
             assigned_ids[index] = Some((id, Some(sibling_ids.clone())));
         }
@@ -174,7 +176,6 @@ fn read_group_agent<'a>(
 }
 
 struct PaymentReader<'a> {
-    message_id: &'a str,
     message: Arc<MessageDetails>,
     payment_type: PaymentType,
     /// The instructing and instructed agents of transactions that name none.
@@ -228,7 +229,7 @@ impl PaymentReader<'_> {
                     summary: None,
                 },
                 origin: PaymentOrigin {
-                    message_digest: compute_message_digest(payment_type, self.message_id),
+                    message_digest: compute_message_digest(payment_type, &self.message.id),
                     content_digest: content.compute_digest(
                         TransferId([0; 16]),
                         [payment_type.as_str()],
@@ -242,6 +243,7 @@ impl PaymentReader<'_> {
                 settlement_date: date.map(str::to_owned),
                 message: self.message.clone(),
                 sibling_ids,
+                is_search_incomplete: false,
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 resolution: Resolution::New(id),

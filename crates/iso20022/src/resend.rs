@@ -8,14 +8,16 @@
 //! status says so.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
 
 use uuid::Uuid;
 use zledger_types::{
-    Amount, Currency, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, PaymentType,
-    ProtocolVersion, RegionId, Transfer, TransferId, TransferRecord,
+    Amount, Currency, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords,
+    PaymentType, ProtocolVersion, RegionId, Transfer, TransferId, TransferRecord,
 };
 
 use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
+use crate::search::{MAX_SCAN_COUNT, Search, compute_record_limits};
 use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
@@ -34,7 +36,7 @@ pub(crate) enum Resolution {
     Unrecorded(PaymentStatus),
 }
 
-/// Returns the lookup whose result [`resolve_payments`] needs.
+/// Returns the lookup whose result [`extend_lookup`] and [`resolve_payments`] need.
 pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     let mut lookup =
         PaymentLookup { keys: compute_key_limits(payments), ..PaymentLookup::default() };
@@ -52,7 +54,61 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     // A concurrent message can record a payment under any of these ids.
     let keys = guarded_ids.iter().map(|&id| PaymentAttribute::TransferId(id).compute_key());
     lookup.keys.extend(keys.map(|key| (key, 0)));
+    lookup.keys.extend(compute_search_limits(payments));
     PaymentLookup { ids: ids.union(&guarded_ids).copied().collect(), ..lookup }
+}
+
+/// Searches for the payments' records from before protocol version 3, given the `records` of
+/// [`create_lookup`]. Returns whether that lookup has changed, and must be repeated once.
+pub fn extend_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool {
+    let limits = compute_search_limits(payments);
+    let (mut groups, mut indexes) = (Vec::<Vec<&mut Instruction>>::new(), HashMap::new());
+    for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
+        let Some(ids) = &instruction.sibling_ids else { continue };
+        let index = *indexes.entry(ids[0]).or_insert(groups.len());
+        groups.resize_with(indexes.len(), Vec::new);
+        groups[index].push(instruction);
+    }
+    let scan_count = groups.extract_if(.., |group| group[0].has_all_sibling_ids()).count();
+    let mut search = Search::new(records, limits, false, MAX_SCAN_COUNT.saturating_sub(scan_count));
+    // An unchanged resend keeps its status without a search, so the other payments come first.
+    let is_resend = |instruction: &&mut Instruction| {
+        records.get_by_id(instruction.id).iter().any(|record| {
+            let is_summary = record.transfer.get_payment().is_some_and(|it| it.summary.is_some());
+            (is_summary || instruction.has_instruction_id_of(record))
+                && instruction.is_recorded_as(&record.transfer)
+        })
+    };
+    let mut groups = Vec::from_iter(groups.into_iter().map(|it| (it.iter().all(is_resend), it)));
+    groups.sort_by_key(|&(is_resent, _)| is_resent);
+    let mut has_changed = false;
+    for (is_resent, group) in groups {
+        let (Some(sequence), Some(ids)) = (group[0].get_id_sequence(), &group[0].sibling_ids)
+        else {
+            continue;
+        };
+        let known_ids = HashSet::<_>::from_iter(ids.iter().copied());
+        let amounts = HashSet::<_>::from_iter(group.iter().map(|it| it.amount));
+        let found = search
+            .list_ids(&sequence, |it| amounts.contains(&it.amount) && !known_ids.contains(&it.id));
+        let new_ids = found.iter().flatten().filter(|id| !known_ids.contains(id));
+        let ids: Arc<[_]> = ids.iter().chain(new_ids).copied().collect();
+        has_changed |= ids.len() > known_ids.len();
+        for instruction in group {
+            instruction.sibling_ids = Some(ids.clone());
+            instruction.is_search_incomplete = found.is_none() && !is_resent;
+        }
+    }
+    has_changed
+}
+
+/// Returns the number of records to read for [`extend_lookup`]. After a scan, the ids themselves
+/// are guarded, so that messages with a common `EndToEndId` do not contend for its key.
+fn compute_search_limits(payments: &[Payment]) -> BTreeMap<PaymentKey, usize> {
+    let instructions = payments.iter().flat_map(|payment| &payment.instruction);
+    let sequences =
+        instructions.filter(|it| !it.has_all_sibling_ids()).filter_map(|it| it.get_id_sequence());
+    compute_record_limits(sequences.map(|sequence| sequence.compute_key(false)))
 }
 
 /// Returns the number of records to read for each key.
@@ -99,6 +155,7 @@ pub fn resolve_payments(
         resent_placeholder_ids: HashSet::new(),
     };
     let mut pending: Vec<_> = payments.iter_mut().flat_map(|it| &mut it.instruction).collect();
+    resolver.run_pass(&mut pending, |_, it| it.is_search_incomplete.then(report_incomplete_search));
     resolver.run_pass(&mut pending, Resolver::find_paid_placeholder_record);
     let mut resends = resolver.run_pass(&mut pending, Resolver::claim_own_record);
     resolver.collect_siblings(&pending);
@@ -368,6 +425,13 @@ impl<'a> Resolver<'a> {
     }
 }
 
+fn report_incomplete_search() -> Resolution {
+    Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
+        "nothing was paid now, because the message has too many EndToEndId of payments from before \
+         protocol version 3; resend it, or under the same MsgId only the payments with this one",
+    )))
+}
+
 fn report_ambiguity(id: TransferId) -> Resolution {
     Resolution::Unrecorded(describe_ambiguity(id))
 }
@@ -419,6 +483,10 @@ impl Instruction {
 
     fn list_original_ids(&self) -> impl Iterator<Item = TransferId> {
         [self.id].into_iter().chain(self.id_without_uetr)
+    }
+
+    fn has_all_sibling_ids(&self) -> bool {
+        self.sibling_ids.as_ref().is_some_and(|ids| ids.len() == MAX_BATCH_SIZE)
     }
 
     pub(crate) fn get_fingerprint_key(&self) -> Option<PaymentKey> {

@@ -3,22 +3,25 @@
 //! A payment that is not found is never reported as rejected. It may be on its way, in another
 //! region, or recorded under an id that the query omits.
 
+use std::collections::{BTreeMap, HashMap};
+
 use uuid::Uuid;
 use zledger_types::{
-    BankId, PaymentAttribute, PaymentKey, PaymentType, SharedId, Transfer, TransferId,
-    TransferRecord, is_placeholder,
+    BankId, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, SharedId,
+    Transfer, TransferId, TransferRecord, is_placeholder,
 };
 
 use crate::digest::compute_message_digest;
-use crate::identification::{derive_fallback_id, read_id};
+use crate::identification::read_id;
 use crate::payment::list_transactions;
 use crate::quotation::{QueryContext, Quotation};
 use crate::resemblance::is_paid;
+use crate::search::{IdSequence, Search, compute_record_limits};
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
 
-/// The number of transfer ids under which a `MsgId` and `EndToEndId` are searched for payments that
-/// have no message digest: for a whole pacs.028, and at least for one `TxInf`.
+/// The number of transfer ids of a `MsgId` and `EndToEndId` that are looked up without a
+/// [`QuerySearch`]: for a whole pacs.028, and at least for one `TxInf`.
 const SIBLING_ID_BUDGET: usize = 256;
 const MIN_SIBLING_ID_COUNT: usize = 2;
 
@@ -30,6 +33,8 @@ pub struct StatusQuery {
     /// Whether the query has the ids from which a new payment's transfer id is derived.
     is_complete: bool,
     is_truncated: bool,
+    /// Whether a [`QuerySearch`] may have missed a payment.
+    is_search_incomplete: bool,
     /// Each id that the payment can have.
     candidate_ids: Vec<TransferId>,
     /// Ids that exist only if several payments match the query.
@@ -38,6 +43,71 @@ pub struct StatusQuery {
     placeholder_ids: Vec<TransferId>,
     /// Those of the types under which the payment is searched by `MsgId`.
     message_digests: Vec<[u8; 8]>,
+    /// One for each of `message_digests`.
+    sequences: Vec<IdSequence>,
+}
+
+/// The further transfer ids that the payments of a pacs.028 can have, if they were recorded before
+/// protocol version 3. A sequence has `None` if its search is incomplete.
+pub struct QuerySearch(HashMap<IdSequence, Option<Vec<TransferId>>>);
+
+impl QuerySearch {
+    /// Returns the keys of the bank that asks, with their limits, whose records [`Self::new`] needs.
+    pub fn compute_key_limits(
+        queries: &[StatusQuery],
+        is_received: bool,
+    ) -> BTreeMap<PaymentKey, usize> {
+        let sequences = queries.iter().flat_map(|query| &query.sequences);
+        compute_record_limits(sequences.map(|sequence| sequence.compute_key(is_received)))
+    }
+
+    /// Searches for those `queries` whose index `is_searched`. The scans get `max_id_count` ids.
+    pub fn new(
+        queries: &[StatusQuery],
+        is_searched: impl Fn(usize) -> bool,
+        records: &PaymentRecords,
+        is_received: bool,
+        max_id_count: usize,
+    ) -> Self {
+        let limits = Self::compute_key_limits(queries, is_received);
+        let mut search = Search::new(records, limits, is_received, max_id_count / MAX_BATCH_SIZE);
+        let mut found = HashMap::new();
+        for (_, query) in queries.iter().enumerate().filter(|&(index, _)| is_searched(index)) {
+            for sequence in &query.sequences {
+                let is_needed = |it: &Transfer| !query.candidate_ids.contains(&it.id);
+                found.entry(sequence.clone()).or_insert_with(|| {
+                    let mut ids = search.list_ids(sequence, is_needed)?;
+                    ids.retain(|id| !query.candidate_ids.contains(id));
+                    Some(ids)
+                });
+            }
+        }
+        Self(found)
+    }
+
+    /// Iterates over the ids to look up.
+    pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
+        self.0.values().flatten().flatten().copied()
+    }
+
+    /// Adds the result to `queries`, given the `records` of [`Self::list_transfer_ids`].
+    pub fn update_queries<'a>(
+        mut self,
+        queries: impl Iterator<Item = &'a mut StatusQuery>,
+        records: &PaymentRecords,
+    ) {
+        for ids in self.0.values_mut().flatten() {
+            // One repeat makes a query ambiguous.
+            *ids =
+                Vec::from_iter(ids.iter().copied().find(|&id| !records.get_by_id(id).is_empty()));
+        }
+        for query in queries {
+            for ids in query.sequences.iter().filter_map(|sequence| self.0.get(sequence)) {
+                query.is_search_incomplete |= ids.is_none();
+                query.repeat_ids.extend(ids.iter().flatten());
+            }
+        }
+    }
 }
 
 impl StatusQuery {
@@ -132,6 +202,10 @@ impl StatusQuery {
                 "several payments match; give ClrSysRef, OrgnlMsgNmId or OrgnlTxRef, or resend the \
                  message"
             }
+            _ if self.is_search_incomplete => {
+                "too many payments from before protocol version 3 have this EndToEndId; give \
+                 ClrSysRef, or send fewer TxInf"
+            }
             ([record, ..], _, Some(id)) if !is_paid(record) && similar.is_some_and(is_paid) => {
                 &format!("a rejected payment matches, and so does the paid one with ClrSysRef {id}")
             }
@@ -215,16 +289,17 @@ fn create_query(
     let Quotation { ids, transfer_id, .. } = &quotation;
     let mut candidate_ids = Vec::from_iter(*transfer_id);
     let (mut repeat_ids, mut placeholder_ids) = (Vec::new(), Vec::new());
-    let mut message_digests = Vec::new();
+    let (mut message_digests, mut sequences) = (Vec::new(), Vec::new());
     let is_searched = |&it: &PaymentType| transfer_id.is_none() && named_type.unwrap_or(it) == it;
     for payment_type in PaymentType::ALL.into_iter().filter(is_searched) {
         match (ids.derive_transfer_id(payment_type), &original, &ids.end_to_end_id) {
             (Some(id), ..) => candidate_ids.push(id),
             (None, Some(original), Some(end_to_end_id)) => {
-                let derive_id =
-                    |it| derive_fallback_id(payment_type, &original.id, end_to_end_id, it);
-                candidate_ids.push(derive_id(0));
-                repeat_ids.extend((1..sibling_id_count).map(derive_id));
+                let (message_id, end_to_end_id) = (original.id.clone(), end_to_end_id.clone());
+                let sequence = IdSequence { payment_type, message_id, end_to_end_id };
+                candidate_ids.extend(sequence.list_ids().next());
+                repeat_ids.extend(sequence.list_ids().take(sibling_id_count).skip(1));
+                sequences.push(sequence);
                 message_digests.push(compute_message_digest(payment_type, &original.id));
             }
             _ => {}
@@ -241,9 +316,11 @@ fn create_query(
         original,
         is_complete,
         is_truncated: false,
+        is_search_incomplete: false,
         candidate_ids,
         repeat_ids,
         placeholder_ids,
         message_digests,
+        sequences,
     }
 }

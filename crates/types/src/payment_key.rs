@@ -31,6 +31,9 @@ const PLACEHOLDERS: [&str; 14] = [
     "UNDEFINED",
 ];
 
+/// A summary without a UETR has every `EndToEndId` of up to this length.
+const MAX_KEY_ID_BYTES: usize = 64;
+
 /// The hash of a [`PaymentAttribute`]. Like a transfer id, it is scoped by the sending bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PaymentKey(pub [u8; 16]);
@@ -64,6 +67,9 @@ pub enum PaymentAttribute<'a> {
     UnlistedSender(TransferId),
     /// The treasury's key of each command that activates a protocol version.
     Activation,
+    /// The `EndToEndId` of a record without UETR, `TxId` and origin, and whether the key is scoped by
+    /// the receiving bank. See [`Self::from_end_to_end_id`].
+    WithoutOrigin(PaymentType, &'a str, bool),
 }
 
 /// Whether a payment has a UETR, and whether it has a `TxId`.
@@ -130,7 +136,13 @@ pub fn is_placeholder(id: &str) -> bool {
     word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
 }
 
-impl PaymentAttribute<'_> {
+impl<'a> PaymentAttribute<'a> {
+    /// Returns [`Self::WithoutOrigin`]. All ids that a summary may lack have one attribute.
+    pub fn from_end_to_end_id(payment_type: PaymentType, id: &'a str, is_received: bool) -> Self {
+        let id = if id.len() > MAX_KEY_ID_BYTES { "" } else { id };
+        Self::WithoutOrigin(payment_type, id, is_received)
+    }
+
     /// Returns the key of the payments that have the attribute.
     pub fn compute_key(self) -> PaymentKey {
         let mut bytes = Vec::new();
@@ -159,6 +171,17 @@ impl PaymentDetails {
     /// `MsgId`.
     pub fn has_own_id(&self) -> bool {
         self.uetr.is_some() || self.get_transaction_id().is_some()
+    }
+
+    /// Returns [`PaymentAttribute::WithoutOrigin`], if only the transfer id can show the `MsgId`.
+    pub fn get_attribute_without_origin(&self, is_received: bool) -> Option<PaymentAttribute<'_>> {
+        (self.origin.is_none() && !self.has_own_id()).then(|| {
+            PaymentAttribute::from_end_to_end_id(
+                self.payment_type,
+                &self.end_to_end_id,
+                is_received,
+            )
+        })
     }
 
     /// Returns whether the payment was rejected as a duplicate, and so is the original of no other.
@@ -219,7 +242,7 @@ impl Transfer {
         };
         let (payment_type, amount, currency) = (payment.payment_type, self.amount, self.currency);
         let flagged_origin = payment.origin.filter(|origin| origin.is_flagged);
-        let mut attributes = Vec::new();
+        let mut attributes = Vec::from_iter(payment.get_attribute_without_origin(false));
         if payment.uetr.is_none() {
             attributes.push(PaymentAttribute::TransferId(self.id));
         }

@@ -34,7 +34,7 @@ pub enum Reference {
 }
 
 /// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PaymentType {
     /// A pacs.008.
     Customer,

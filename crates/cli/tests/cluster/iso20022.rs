@@ -2,8 +2,8 @@
 
 mod new_bank;
 pub mod payment;
-mod queries;
-mod resends;
+pub mod queries;
+pub mod resends;
 mod saved_reports;
 mod semantics;
 mod statements;

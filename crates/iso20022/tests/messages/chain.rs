@@ -1,8 +1,11 @@
 //! The records of bank 1 in memory, to which messages are submitted under any protocol version.
 
-use zledger_iso20022::{create_lookup, resolve_payments};
+use std::collections::HashSet;
+
+use zledger_iso20022::{QuerySearch, create_lookup, extend_lookup, resolve_payments};
 use zledger_types::{
-    BankId, PaymentRecords, Position, Reason, RegionId, Status, Transfer, TransferRecord,
+    BankId, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status, Transfer,
+    TransferRecord,
 };
 
 use crate::status::parse_query;
@@ -40,9 +43,41 @@ impl Chain {
         self.records.iter().filter(|record| record.status == Status::Settled).count()
     }
 
+    fn find_payments(&self, lookup: &PaymentLookup) -> PaymentRecords {
+        let mut found = PaymentRecords {
+            activation_time_ms: self.activation_time_ms,
+            has_earlier_leader: self.has_earlier_leader,
+            ..PaymentRecords::default()
+        };
+        let ids = HashSet::<_>::from_iter(&lookup.ids);
+        for record in &self.records {
+            if ids.contains(&record.transfer.id) {
+                found.by_id.insert(record.transfer.id, vec![record.clone()]);
+            }
+            for key in record.transfer.list_payment_keys() {
+                if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
+                    found.by_key.entry(key).or_default().push(record.clone());
+                }
+            }
+        }
+        found
+    }
+
     /// Returns the status for a `TxInf` with `content`.
     pub fn answer_query(&self, content: &str) -> String {
-        let query = parse_query(content);
+        self.answer_query_with_limit(content, usize::MAX)
+    }
+
+    /// The search for records from before protocol version 3 may look up `max_id_count` ids.
+    pub fn answer_query_with_limit(&self, content: &str, max_id_count: usize) -> String {
+        let mut queries = [parse_query(content)];
+        let keys = QuerySearch::compute_key_limits(&queries, false);
+        let found = self.find_payments(&PaymentLookup { keys, ..PaymentLookup::default() });
+        let search = QuerySearch::new(&queries, |_| true, &found, false, max_id_count);
+        let ids = search.list_transfer_ids().collect();
+        let found = self.find_payments(&PaymentLookup { ids, ..PaymentLookup::default() });
+        search.update_queries(queries.iter_mut(), &found);
+        let [query] = queries;
         let records = Vec::from_iter(self.records.iter().filter(|record| {
             query.list_transfer_ids().any(|id| id == record.transfer.id)
                 || query
@@ -55,21 +90,9 @@ impl Chain {
     /// Returns the statuses of the payments in `message`.
     pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
         let mut payments = parse_payments(message).unwrap();
-        let (lookup, activation_time_ms) = (create_lookup(&payments), self.activation_time_ms);
-        let mut found = PaymentRecords {
-            activation_time_ms,
-            has_earlier_leader: self.has_earlier_leader,
-            ..PaymentRecords::default()
-        };
-        for record in &self.records {
-            if lookup.ids.contains(&record.transfer.id) {
-                found.by_id.insert(record.transfer.id, vec![record.clone()]);
-            }
-            for key in record.transfer.list_payment_keys() {
-                if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
-                    found.by_key.entry(key).or_default().push(record.clone());
-                }
-            }
+        let mut found = self.find_payments(&create_lookup(&payments));
+        if extend_lookup(&mut payments, &found) {
+            found = self.find_payments(&create_lookup(&payments));
         }
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
         let statuses = payments.into_iter().map(|payment| {

@@ -3,6 +3,7 @@
 use crate::chain::Chain;
 use crate::resends::{create_latest_ledger, format_flagged_message, format_payment, list_ledgers};
 use crate::support::{Ledger, format_message};
+use crate::versions::add_history;
 
 fn format_query(end_to_end_id: &str) -> String {
     format!(
@@ -39,12 +40,28 @@ fn a_payment_is_found_after_unrecorded_ones() {
     assert_eq!(query_after_invalid_payments(&create_latest_ledger(), 1000), "PDNG NARR");
 }
 
-/// A known issue: such a record has no digest of `MsgId`, and only 256 ids are looked up.
 #[test]
-#[should_panic(expected = "a paid payment is denied")]
 fn a_version_2_payment_is_found_after_any_number_of_unrecorded_ones() {
-    let status = query_after_invalid_payments(&Ledger::new(), 256);
-    assert_ne!(status, "PDNG AG09", "a paid payment is denied");
+    let valid = [format_payment("EndToEndId=NOTPROVIDED")];
+    let query = format_query("NOTPROVIDED");
+    for (ledger, history_count) in
+        [0, 20].into_iter().flat_map(|count| list_ledgers().map(move |it| (it, count)))
+    {
+        let mut chain = Chain::default();
+        add_history(&mut chain, &ledger, &valid, history_count);
+        assert_eq!(chain.answer_query(&query), "PDNG AG09");
+        let invalid = vec![valid[0].replace("12.50", "0"); 8191];
+        chain.submit_message(&ledger, &format_message(&[&invalid[..], &valid].concat()));
+        assert_eq!(chain.answer_query(&query), "PDNG NARR");
+    }
+}
+
+#[test]
+fn a_payment_is_not_denied_after_an_incomplete_search() {
+    let mut chain = Chain::default();
+    add_history(&mut chain, &Ledger::new(), &[format_payment("EndToEndId=E")], 20);
+    let answer_query = |id_count| chain.answer_query_with_limit(&format_query("E"), id_count);
+    assert_eq!([8191, 8192].map(answer_query), ["PDNG NARR", "PDNG AG09"]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use zledger_iso20022::{Camt053Encoder, convert_payment, resolve_payments};
 use zledger_types::{PaymentRecords, ProtocolVersion, RegionId, Transfer};
 
 use crate::chain::Chain;
+use crate::resends::create_latest_ledger;
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_transaction,
     get_resend_status, parse_instruction, parse_payments,
@@ -252,14 +253,70 @@ fn version_1_records_a_rejected_copy_that_release_0_1_would_pay() {
     }
 }
 
-/// A known issue: such a record has no fingerprint, and only 256 further ids are looked up.
-#[test]
-#[should_panic(expected = "the resend is paid")]
-fn a_version_2_payment_is_found_after_any_number_of_removals() {
-    let (mut chain, valid) = (Chain::default(), replace_uetr(""));
-    for invalid_count in [257, 0] {
-        let transactions = [vec![valid.replace("12.50", "0"); invalid_count], vec![valid.clone()]];
-        chain.submit_message(&Ledger::new(), &format_message(&transactions.concat()));
+/// Records `count` messages with other `MsgId`, which have `transactions`.
+pub fn add_history(chain: &mut Chain, ledger: &Ledger, transactions: &[String], count: usize) {
+    for index in 0..count {
+        let message = format_message(transactions).replace("M-1", &format!("H-{index}"));
+        chain.submit_message(ledger, &message);
     }
-    assert!(chain.count_settled() < 2, "the resend is paid");
+}
+
+#[test]
+fn a_version_2_payment_is_found_after_any_number_of_removals() {
+    let long_id = "\u{20ac}".repeat(25);
+    for (ledger, end_to_end_id) in [
+        (create_version_1_ledger(), "E"),
+        (create_version_1_ledger(), &long_id),
+        (Ledger::new(), "NONE"),
+    ] {
+        for (history_count, invalid_count) in [(0, 257), (3, 8191), (20, 257), (20, 8191)] {
+            let mut chain = Chain::default();
+            let valid = [replace_uetr("").replace("E-1", end_to_end_id)];
+            let invalid = vec![valid[0].replace("12.50", "0"); invalid_count];
+            add_history(&mut chain, &ledger, &valid, history_count);
+            chain.submit_message(&ledger, &format_message(&[&invalid[..], &valid].concat()));
+            let expected = if ledger.version == ProtocolVersion::V1 { "PDNG NARR" } else { "ACSC" };
+            for ledger in [&ledger, &create_latest_ledger()] {
+                assert_eq!(chain.submit_message(ledger, &format_message(&valid)), expected);
+                assert_eq!(chain.count_settled(), history_count + 1);
+            }
+            let distinct = format_message(&valid).replace("M-1", "M-2");
+            assert_eq!(chain.submit_message(&create_latest_ledger(), &distinct), "ACSC");
+            assert_eq!(chain.count_settled(), history_count + 2);
+        }
+    }
+}
+
+fn list_distinct_payments(count: usize) -> Vec<String> {
+    Vec::from_iter((0..count).map(|index| replace_uetr("").replace("E-1", &format!("E-{index}"))))
+}
+
+#[test]
+fn a_large_message_settles_beside_equal_version_2_payments() {
+    let (mut chain, payments) = (Chain::default(), list_distinct_payments(1100));
+    add_history(&mut chain, &Ledger::new(), &payments, 1);
+    let mut original = vec![payments[1099].replace("12.50", "0"); 300];
+    original.push(payments[1099].clone());
+    chain.submit_message(&Ledger::new(), &format_message(&original));
+    let (ledger, message) = (create_latest_ledger(), format_message(&payments));
+    let expected = [&["ACSC"; 1024][..], &["PDNG NARR"; 76]].concat().join(", ");
+    assert_eq!((chain.submit_message(&ledger, &message), chain.count_settled()), (expected, 2125));
+    let statuses = chain.submit_message(&ledger, &message);
+    assert_eq!((statuses, chain.count_settled()), (["ACSC"; 1100].join(", "), 2200));
+}
+
+#[test]
+fn a_payment_is_not_paid_after_an_incomplete_search() {
+    let (mut chain, payments) = (Chain::default(), list_distinct_payments(17));
+    for index in 0..257 {
+        let message = format_message(&payments).replace("M-1", &format!("H-{index}"));
+        for payment in parse_payments(message).unwrap() {
+            chain.record_transfer(Ledger::new().create_transfer(&payment.instruction.unwrap()));
+        }
+    }
+    let ledger = create_latest_ledger();
+    let statuses = chain.submit_message(&ledger, &format_message(&payments));
+    assert_eq!(statuses, "ACSC, ".repeat(16) + "PDNG NARR");
+    assert_eq!(chain.submit_message(&ledger, &format_message(&payments)), ["ACSC"; 17].join(", "));
+    assert_eq!(chain.count_settled(), 258 * 17);
 }

@@ -31,13 +31,16 @@ impl History {
         let Some(transfer) = Side::get_key(event).and(event.get_transfer()) else {
             return Vec::new();
         };
-        let sender = transfer.debit_account.bank();
+        let (sender, receiver) = (transfer.debit_account.bank(), transfer.credit_account.bank());
         let mut keys: Vec<_> =
             transfer.list_payment_keys().into_iter().map(|it| (sender, it)).collect();
+        let payment = transfer.get_payment();
+        let attribute = payment.as_ref().and_then(|it| it.get_attribute_without_origin(true));
+        keys.extend(attribute.map(|attribute| (receiver, attribute.compute_key())));
         // Only the founding banks are certain to be in this region's directory.
         if matches!(event, Event::Decision { .. }) && !self.genesis.has_bank(sender) {
             let key = PaymentAttribute::UnlistedSender(transfer.id).compute_key();
-            keys.push((transfer.credit_account.bank(), key));
+            keys.push((receiver, key));
         }
         keys
     }

@@ -4,6 +4,8 @@ use zledger_client::api::{Reason, TransferRequest, Uuid};
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
 use crate::iso20022::payment::{Payment, format_message, send_message};
+use crate::iso20022::queries::send_query;
+use crate::iso20022::resends::{format_account, format_group, submit_text};
 use crate::support::{build_transfer, run_command, wait_until};
 
 #[tokio::test]
@@ -73,5 +75,38 @@ async fn payment_of_release_0_2_0_is_not_paid_again_under_another_uetr() {
         let message = format_message(&[&Payment::new("sg:1:9", "sg:4:1200", amount)]);
         let message = message.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>");
         assert_eq!(send_message(cluster.get_client("bank-1"), message).await.unwrap(), [expected]);
+    }
+}
+
+#[tokio::test]
+async fn version_2_payment_without_ids_is_found_at_the_last_index_of_its_message() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    let [payer, payee] = ["sg:1:71", "sg:2:71"];
+    cluster.open_account(payer, 100).await;
+    cluster.open_account(payee, 0).await;
+    let format_transaction = |end_to_end_id: &str, amount: u8| {
+        let accounts = format_account("DbtrAcct", payer) + &format_account("CdtrAcct", payee);
+        format!(
+            "<CdtTrfTxInf><PmtId><EndToEndId>{end_to_end_id}</EndToEndId></PmtId>\
+             <IntrBkSttlmAmt Ccy='JPY'>{amount}</IntrBkSttlmAmt>{accounts}</CdtTrfTxInf>"
+        )
+    };
+    // The first `EndToEndId` has few records, and the second too many to read.
+    for (end_to_end_id, history_count) in [("RARE", 1), ("NOTPROVIDED", 10)] {
+        let [invalid, valid] = [0, 1].map(|amount| format_transaction(end_to_end_id, amount));
+        submit_text(&cluster, &format_group("H", &vec![&*valid; history_count])).await;
+        let original = [vec![&*invalid; 8191], vec![&*valid]].concat();
+        assert!(submit_text(&cluster, &format_group("M", &original)).await.ends_with("ACSC"));
+        let balances = cluster.get_balances(payee).await;
+        assert_eq!(submit_text(&cluster, &format_group("M", &[&valid])).await, "ACSC");
+        assert_eq!(cluster.get_balances(payee).await, balances, "the resend is paid");
+        for credential in ["bank-1", "bank-2"] {
+            for (message_id, expected) in [("M", "PDNG NARR"), ("N", "PDNG AG09")] {
+                let ids = format!("OrgnlMsgId={message_id} OrgnlEndToEndId={end_to_end_id}");
+                assert_eq!(send_query(&cluster, credential, &ids, "").await, expected, "{ids}");
+            }
+        }
+        assert_eq!(submit_text(&cluster, &format_group("N", &[&valid])).await, "ACSC");
+        assert_eq!(cluster.get_balances(payee).await.0, balances.0 + 1);
     }
 }

@@ -29,7 +29,12 @@ fn format_query(ids: &str, reference: &str) -> String {
     )
 }
 
-async fn send_query(cluster: &TestCluster, credential: &str, ids: &str, reference: &str) -> String {
+pub async fn send_query(
+    cluster: &TestCluster,
+    credential: &str,
+    ids: &str,
+    reference: &str,
+) -> String {
     send_message(cluster.get_client(credential), format_query(ids, reference))
         .await
         .unwrap()

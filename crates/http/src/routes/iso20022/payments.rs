@@ -1,19 +1,19 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
-    Instruction, Payment, Route, Router, RoutingContext, create_lookup, list_unknown_flagged_ids,
-    resolve_payments,
+    Instruction, Payment, Route, Router, RoutingContext, create_lookup, extend_lookup,
+    list_unknown_flagged_ids, resolve_payments,
 };
 use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, Precondition, Principal, Receipt,
-    RegionSettings, Request, RequestResult, ServiceError, TimeBounds, TimeSource, Transfer,
-    TransferId, TransferRecord, get_unix_ms,
+    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, PaymentRecords, Precondition,
+    Principal, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
+    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
-use super::Answer;
+use super::{Answer, estimate_search_size};
 use crate::{
     Backend,
     error::{Error, Result},
@@ -64,11 +64,17 @@ async fn find_resends<B: Backend>(
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Precondition)> {
     let (region, version) = (service.region, settings.administration.protocol_version);
-    let item_count = payments.len();
-    let (lookup, mut payments) =
-        service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
-    let keys = lookup.keys.keys().copied().collect();
-    let mut records = service.backend.find_payments(bank, lookup).await?;
+    let (mut payments, mut keys, mut records) =
+        read_records(service, bank, payments.len(), payments).await?;
+    let item_count = estimate_search_size(payments.len(), &records);
+    // The search below is not repeated, so it covers only the blocks of the first lookup.
+    let height = records.height;
+    let extend = move || Ok((extend_lookup(&mut payments, &records), payments, records));
+    let has_changed;
+    (has_changed, payments, records) = service.run_job(item_count, extend).await?;
+    if has_changed {
+        (payments, keys, records) = read_records(service, bank, item_count, payments).await?;
+    }
     let ids = list_unknown_flagged_ids(&payments, &records);
     if !ids.is_empty() {
         records.remotely_used_ids.extend(service.backend.find_remotely_used_ids(bank, ids).await?);
@@ -77,10 +83,23 @@ async fn find_resends<B: Backend>(
         resolve_payments(&mut payments, &records, region, version);
         let is_guarded = !records.has_earlier_leader
             && list_instructions(&payments).any(Instruction::needs_new_record);
-        let precondition = is_guarded.then_some(Precondition { height: records.height, keys });
+        let precondition = is_guarded.then_some(Precondition { height, keys });
         Ok((payments, precondition.unwrap_or_default()))
     };
     service.run_job(item_count, resolve).await
+}
+
+/// Returns `payments` with the keys and the result of their lookup.
+async fn read_records<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    item_count: usize,
+    payments: Vec<Payment>,
+) -> Result<(Vec<Payment>, Arc<[PaymentKey]>, PaymentRecords)> {
+    let (lookup, payments) =
+        service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
+    let keys = lookup.keys.keys().copied().collect();
+    Ok((payments, keys, service.backend.find_payments(bank, lookup).await?))
 }
 
 /// Adds one transfer for each of `payments` that is or will be recorded.

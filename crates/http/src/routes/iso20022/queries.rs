@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
-use zledger_iso20022::{QueryContext, StatusQuery};
+use zledger_iso20022::{QueryContext, QuerySearch, StatusQuery};
 use zledger_types::{
     BankId, Directory, PaymentAttribute, PaymentLookup, PaymentRecords, Principal, TransferRecord,
 };
 
-use super::Answer;
+use super::{Answer, estimate_search_size};
 use crate::{
     Backend,
     access::can_read_transfer,
@@ -19,6 +19,8 @@ use crate::{
 
 /// The index is by sender, so a received payment costs one lookup for each member and id.
 const MAX_LOOKUP_COUNT: usize = 1 << 21;
+/// The number of ids that a [`QuerySearch`] may look up among the bank's own payments.
+const MAX_SEARCH_ID_COUNT: usize = 1 << 20;
 /// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
@@ -32,10 +34,7 @@ pub(super) async fn answer_queries<B: Backend>(
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (lookup, queries) = service
-        .run_job(item_count, move || Ok((create_lookup(queries.iter(), None), queries)))
-        .await?;
-    let sent = service.backend.find_payments(bank, lookup).await?;
+    let (queries, sent) = read_sent_records(service, bank, queries).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
@@ -45,8 +44,20 @@ pub(super) async fn answer_queries<B: Backend>(
         })
         .collect();
     let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let lookup = create_lookup(other_queries.map(|(query, _)| query), Some(bank));
+    let mut lookup = create_lookup(other_queries.map(|(query, _)| query), Some(bank));
+    let item_count = estimate_search_size(item_count, &sent);
+    let max_id_count =
+        (MAX_LOOKUP_COUNT / directory.list_banks().count().max(1)).saturating_sub(lookup.ids.len());
+    let search = move || {
+        let search = QuerySearch::new(&queries, |it| !is_sent[it], &sent, true, max_id_count);
+        let ids = BTreeSet::from_iter(lookup.ids.into_iter().chain(search.list_transfer_ids()));
+        lookup.ids = Vec::from_iter(ids);
+        Ok((search, lookup, queries, is_sent, sent))
+    };
+    let (search, lookup, mut queries, is_sent, sent) = service.run_job(item_count, search).await?;
     let received = read_received_records(service, bank, &directory, lookup).await?;
+    let other_queries = queries.iter_mut().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
+    search.update_queries(other_queries.map(|(query, _)| query), &received);
     let answer_query = move |(mut query, is_sent): (StatusQuery, bool)| {
         let mut records = list_records(&sent, &mut query, None);
         records.extend(if is_sent {
@@ -65,6 +76,38 @@ pub(super) async fn answer_queries<B: Backend>(
     let positions = reports.iter().filter_map(|it| Some(it.record.as_ref()?.position)).collect();
     let receipts = service.backend.create_receipts(bank, positions).await?;
     Ok((reports, receipts))
+}
+
+/// Returns `queries` with the records of the bank's own ids and keys, which include the keys for the
+/// search of its received payments.
+async fn read_sent_records<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    queries: Vec<StatusQuery>,
+) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
+    let item_count = queries.len();
+    let create = move || {
+        let mut lookup = create_lookup(queries.iter(), None);
+        for is_received in [false, true] {
+            lookup.keys.extend(QuerySearch::compute_key_limits(&queries, is_received));
+        }
+        Ok((lookup, queries))
+    };
+    let (lookup, queries) = service.run_job(item_count, create).await?;
+    let records = service.backend.find_payments(bank, lookup).await?;
+    let item_count = estimate_search_size(item_count, &records);
+    let search = move || {
+        let search = QuerySearch::new(&queries, |_| true, &records, false, MAX_SEARCH_ID_COUNT);
+        Ok((search, queries, records))
+    };
+    let (search, mut queries, mut records) = service.run_job(item_count, search).await?;
+    let ids = Vec::from_iter(search.list_transfer_ids());
+    if !ids.is_empty() {
+        let lookup = PaymentLookup { ids, ..PaymentLookup::default() };
+        records.by_id.extend(service.backend.find_payments(bank, lookup).await?.by_id);
+    }
+    search.update_queries(queries.iter_mut(), &records);
+    Ok((queries, records))
 }
 
 fn create_lookup<'a>(
