@@ -14,5 +14,17 @@ voter, so the region waits.
 
 **Test.** `backup::surviving_disks::host_that_the_restore_left_out_prevents_the_loss_of_its_blocks`.
 
-**Limit.** An operator who attests a majority of the restored disks overrides that replica. So does an
-election that need not wait for it, because it is known to be behind.
+**Second fix.** That guard was only a refused vote. A group test showed five ways past it: an attested
+majority; a left-out host that is behind, and so is not waited for; a backup from a deposed leader, beside a
+shorter log of a newer term; a second restore, whose term is in the same range as the first's; and hosts
+restored from backups of different lengths. A vote request shows too little for the last three, so the
+restored member decides. Peers answer its request with the end of their logs (`LogEnd`, protocol version 3),
+and it campaigns only once every reachable voter's end is in its backup, or superseded there. A conflict stays
+recorded after that peer stops. A host that returns after an attested restore now also keeps the blocks whose
+commit it had not stored, and is quarantined. The tests are `restore` in `crates/consensus/tests/group`, and
+`attested_majority_does_not_override_a_host_that_the_restore_left_out`.
+
+**Cost and limits.** With a voter down, an attested restore elects no leader for three election timeouts after
+the start. A left-out voter that is under repair, or is behind and runs release 0.2, cannot report its log, so
+the region waits until it is restored or stopped. A candidate of release 0.2 makes no comparison. An
+attestation while the host is unreachable is the operator's statement that its blocks are gone.

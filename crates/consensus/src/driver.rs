@@ -155,6 +155,7 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_behind } => {
+                self.report_log_end(from, last);
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -170,7 +171,14 @@ impl<L: LogSource> Consensus<L> {
             Body::ReadReply { reader_incarnation, read_id, index } => {
                 self.handle_read_reply(reader_incarnation, read_id, index);
             }
-            Body::Announcement => self.handle_announcement(from, term),
+            Body::Announcement => {
+                self.handle_announcement(from, term);
+                // Releases 0.1 and 0.2 send no `LogEnd`, but a log without a term is empty.
+                if term == 0 {
+                    self.handle_log_end(sender, Position::default());
+                }
+            }
+            Body::LogEnd(end) => self.handle_log_end(sender, end),
             Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
         }
     }
@@ -263,7 +271,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Returns an index at which this member and a leader have committed different entries, which
-    /// takes more rollbacks than the group tolerates. The member neither replaces nor acknowledges
+    /// takes a restore, or more rollbacks than the group tolerates. The member neither replaces nor acknowledges
     /// such an entry. The caller must stop it, and keep its log.
     pub fn get_conflict_index(&self) -> Option<u64> {
         self.conflict_index

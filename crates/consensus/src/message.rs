@@ -73,6 +73,9 @@ pub(crate) enum Body {
     Announcement,
     /// The configuration entry at this position is committed.
     CommittedConfiguration(Position),
+    /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
+    /// request in a group that was restored, also if the sender cannot vote.
+    LogEnd(Position),
 }
 
 /// Identifies an entry. The default is the position before the first entry.
@@ -144,6 +147,11 @@ impl Message {
         }
     }
 
+    /// Returns whether the message reports the end of a log, which releases 0.1 and 0.2 cannot decode.
+    pub fn is_log_end(&self) -> bool {
+        matches!(self.body, Body::LogEnd(_))
+    }
+
     /// Returns the entries that the message carries, for the caller's accounting.
     pub fn get_entries(&self) -> &[Entry] {
         match &self.body {
@@ -179,6 +187,7 @@ impl Message {
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_body_valid = match &self.body {
             Body::Announcement => return true,
+            Body::LogEnd(end) => return end.is_valid(self.term) && self.term < MAX_COUNTER,
             Body::Append { previous, entries, .. } => {
                 previous.is_valid(self.term) && are_consecutive(*previous, entries, self.term)
             }

@@ -7,6 +7,7 @@ use raft::eraftpb::{self, MessageType};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
@@ -32,8 +33,7 @@ pub(super) struct Election {
     campaign: (StateRole, u64),
     /// Grants that raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
-    /// The last candidate whose log was on the other side of a restore, and the restore's index.
-    pub restore_conflict: Option<(u8, u64)>,
+    pub restore: RestoreEvidence,
     /// Whether an operator has attested this member's disk since it last knew a leader.
     pub is_attested: bool,
 }
@@ -60,7 +60,7 @@ impl Election {
             failover: None,
             campaign: (StateRole::Follower, 0),
             grants: Default::default(),
-            restore_conflict: None,
+            restore: RestoreEvidence::default(),
             is_attested: false,
         }
     }
@@ -109,7 +109,7 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.get_leader().is_some() {
             self.election.cancel_failover();
-            self.election.restore_conflict = None;
+            self.election.restore = RestoreEvidence::default();
         }
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
@@ -167,7 +167,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
-        if self.detect_restore_conflict(sender.member, last) {
+        if self.detect_restore_conflict(sender, last) {
             return;
         }
         // This member's own log may have lost that committed entry too.

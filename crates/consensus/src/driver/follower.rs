@@ -36,7 +36,10 @@ impl<L: LogSource> Consensus<L> {
     ) {
         let end_index = previous.index + entries.len() as u64;
         let has_rejoin = self.config.rejoin.is_some();
-        if has_rejoin && let Some(index) = self.find_committed_conflict(previous, &entries) {
+        if has_rejoin
+            && let Some(index) = (self.find_committed_conflict(previous, &entries))
+                .or_else(|| self.find_restored_conflict(sender, previous, &entries))
+        {
             // A deposed leader can have another entry there, but cannot have committed it.
             if index <= commit_index {
                 self.conflict_index.get_or_insert(index);

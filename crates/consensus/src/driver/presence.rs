@@ -78,8 +78,18 @@ impl<L: LogSource> Consensus<L> {
         if member == self.config.member {
             return Some(self.rejoin.get_trust());
         }
-        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
+        let is_heard = self.is_heard_within(member, self.get_presence_timeout_ticks());
         self.presence.0[usize::from(member)].filter(|_| is_heard).map(|it| it.sender.trust)
+    }
+
+    /// Returns whether `member` is reachable, or this one has not run for long enough to tell.
+    pub(super) fn may_be_running(&self, member: u8) -> bool {
+        self.tick_count <= self.get_presence_timeout_ticks()
+            || self.get_reachable_trust(member).is_some()
+    }
+
+    fn get_presence_timeout_ticks(&self) -> u64 {
+        3 * u64::from(self.config.election_ticks)
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {

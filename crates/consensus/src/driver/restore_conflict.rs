@@ -1,40 +1,159 @@
 //! Elections among members of which only some were restored from a backup.
 //!
 //! A restore's term outranks every log without having won an election, so it is no evidence that the
-//! entries which it would replace were never committed. A member that has such entries does not vote
-//! for the restored log. A restored member that learns of them is behind, so that the unrestored ones
-//! can elect a leader if they are a quorum.
+//! entries which it would replace were never committed. Three rules keep such entries:
+//!
+//! - A restored member campaigns only once it has compared its log with that of every reachable
+//!   voter, whatever their trust. If it lacks entries, it is behind, so that the unrestored members
+//!   can elect a leader if they are a quorum.
+//! - A member that has such entries does not vote for the restored log.
+//! - It does not let a leader replace them, although it may not know them to be committed.
 
-use super::Consensus;
-use crate::message::Position;
-use crate::{LogSource, RejoinWait, is_restored_between};
+use std::collections::BTreeMap;
+
+use super::{Consensus, Sender};
+use crate::message::{Body, Position};
+use crate::{Entry, LogSource, MemberMask, RejoinWait, TERMS_PER_RESTORE, is_restored_between};
+
+/// What a member has learned about restored logs since it last knew a leader.
+#[derive(Default)]
+pub(super) struct RestoreEvidence {
+    /// The last candidate whose restore would replace this member's entries, and the restore's index.
+    refused_candidate: Option<(u8, u64)>,
+    /// The incarnations that have nothing which this member's restored log lacks.
+    contained_peers: BTreeMap<u8, u64>,
+    /// The members that have. One that stops stays listed, because its disk still has the entries.
+    conflicting_peers: MemberMask,
+}
 
 impl<L: LogSource> Consensus<L> {
-    /// Returns whether a restore would replace entries of either this member's log or that of
-    /// `candidate`, which ends at `last`, and records that.
-    pub(super) fn detect_restore_conflict(&mut self, candidate: u8, last: Position) -> bool {
+    /// Returns whether this member must not vote for `candidate`, whose log ends at `last`.
+    pub(super) fn detect_restore_conflict(&mut self, candidate: Sender, last: Position) -> bool {
         let log = &self.raft.raft_log;
-        let index = last.index.min(log.last_index());
-        let get_term = |index| log.term(index).unwrap_or(0);
-        let is_candidate_restored =
-            index == last.index && is_restored_between(get_term(index), last.term);
-        let is_own_log_restored = index == log.last_index()
-            && is_restored_between(last.term, get_term(index))
-            && is_restored_between(get_term(index - 1), get_term(index));
-        if is_own_log_restored {
-            self.rejoin.mark_behind();
+        let own_last = self.get_position(log.last_index());
+        let is_candidate_restored = last.index <= own_last.index
+            && is_restored_between(self.get_position(last.index).term, last.term);
+        if is_candidate_restored {
+            self.election.restore.refused_candidate = Some((candidate.member, last.index));
         }
-        let is_conflict = is_candidate_restored || is_own_log_restored;
-        if is_conflict {
-            self.election.restore_conflict = Some((candidate, index));
+        // Any other `last` may be another restore's entry, which only `Body::LogEnd` leaves out.
+        if last == own_last || is_restored_between(last.term, own_last.term) {
+            self.handle_log_end(candidate, last);
         }
-        is_conflict
+        is_candidate_restored || (self.has_conflicting_peer() && last.term <= own_last.term)
     }
 
-    /// Returns the wait of a member that is in such a conflict with a reachable one.
+    /// Answers any vote request that may be of a restored member.
+    pub(super) fn report_log_end(&mut self, candidate: u8, last: Position) {
+        if last.term >= TERMS_PER_RESTORE {
+            self.send(candidate, Body::LogEnd(self.get_elected_end()));
+        }
+    }
+
+    /// Compares the log of `peer`, which ends at `end`, with this member's, if that is restored.
+    pub(super) fn handle_log_end(&mut self, peer: Sender, end: Position) {
+        if !self.ends_with_restore() {
+            return;
+        }
+        let own_last = self.get_position(self.raft.raft_log.last_index());
+        let backup_end = self.get_elected_end();
+        let is_superseded = end.index <= backup_end.index && end.term < backup_end.term;
+        let is_contained = is_superseded || self.get_position(end.index) == end;
+        let RestoreEvidence { contained_peers, conflicting_peers, .. } = &mut self.election.restore;
+        if is_contained {
+            contained_peers.insert(peer.member, peer.incarnation);
+            *conflicting_peers = conflicting_peers.without(peer.member);
+        } else {
+            *conflicting_peers = *conflicting_peers | MemberMask::from_iter([peer.member]);
+            // A log with a later term wins the election as it is.
+            if end.term < own_last.term {
+                self.rejoin.mark_behind();
+            }
+        }
+    }
+
+    /// Returns whether this member's log is restored, and may lack entries that a peer has.
+    pub(super) fn must_postpone_restore(&self) -> bool {
+        self.has_conflicting_peer() || self.list_uncompared_voters().count_members() > 0
+    }
+
+    /// Returns the first index at which a leader's `entries`, which follow `previous`, would
+    /// replace entries that only a restore has superseded.
+    pub(super) fn find_restored_conflict(
+        &self,
+        leader: Sender,
+        previous: Position,
+        entries: &[Entry],
+    ) -> Option<u64> {
+        if leader.term < TERMS_PER_RESTORE || self.get_position(previous.index) != previous {
+            return None;
+        }
+        let end = self.get_elected_end();
+        let mut overlapping = entries.iter().take_while(|entry| entry.index <= end.index);
+        let first = overlapping.find(|entry| self.get_position(entry.index).term != entry.term)?;
+        // An elected leader's first entry has no payload.
+        let is_restore_entry = !first.payload.is_empty()
+            && is_restored_between(self.get_position(first.index - 1).term, first.term);
+        let is_superseded = (entries.iter())
+            .any(|it| it.term > end.term && !is_restored_between(first.term, it.term));
+        let is_from_older_backup = !is_superseded
+            && first.term <= end.term
+            && (is_restored_between(end.term, leader.term)
+                || is_restored_between(first.term, end.term));
+        (is_restore_entry || is_from_older_backup).then_some(first.index)
+    }
+
+    /// Returns the wait of a member without a leader that is on either side of a restore.
     pub(super) fn get_restore_wait(&self) -> Option<RejoinWait> {
-        let (candidate, index) =
-            self.election.restore_conflict.filter(|_| self.get_leader().is_none())?;
-        self.get_reachable_trust(candidate).map(|_| RejoinWait::Restore(index))
+        if self.get_leader().is_some() {
+            return None;
+        }
+        if self.has_conflicting_peer() {
+            return Some(RejoinWait::Restore(self.raft.raft_log.last_index()));
+        }
+        if let Some((candidate, index)) = self.election.restore.refused_candidate
+            && self.get_reachable_trust(candidate).is_some()
+        {
+            return Some(RejoinWait::Restore(index));
+        }
+        let voters = self.list_uncompared_voters().iter();
+        let voters: MemberMask =
+            voters.filter(|&it| self.get_reachable_trust(it).is_some()).collect();
+        (voters.count_members() > 0).then_some(RejoinWait::LogEnds(voters))
+    }
+
+    fn has_conflicting_peer(&self) -> bool {
+        self.election.restore.conflicting_peers.count_members() > 0 && self.ends_with_restore()
+    }
+
+    /// Returns the voters that may be running, and whose logs this member's restored one may lack.
+    fn list_uncompared_voters(&self) -> MemberMask {
+        if !self.ends_with_restore() {
+            return MemberMask::default();
+        }
+        let is_uncompared = |&voter: &u8| {
+            let incarnation = self.election.restore.contained_peers.get(&voter);
+            self.may_be_running(voter)
+                && !self.presence.is_superseded(voter)
+                && incarnation != Some(&self.presence.get_incarnation(voter))
+        };
+        let voters = self.list_required_voters().without(self.config.member);
+        voters.iter().filter(is_uncompared).collect()
+    }
+
+    fn ends_with_restore(&self) -> bool {
+        let last = self.get_position(self.raft.raft_log.last_index());
+        last.term >= TERMS_PER_RESTORE
+            && is_restored_between(self.get_position(last.index - 1).term, last.term)
+    }
+
+    /// Returns the end of the log without a restore's entry that ends it, which nothing has committed.
+    fn get_elected_end(&self) -> Position {
+        self.get_position(self.raft.raft_log.last_index() - u64::from(self.ends_with_restore()))
+    }
+
+    /// The term is 0 after the end of the log.
+    fn get_position(&self, index: u64) -> Position {
+        Position { index, term: self.raft.raft_log.term(index).unwrap_or(0) }
     }
 }

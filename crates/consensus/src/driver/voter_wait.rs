@@ -33,6 +33,9 @@ pub(super) enum PreVoteQuorum {
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
+        if self.must_postpone_restore() {
+            return None;
+        }
         let get_trust = |member| Some(self.find_grant(grants, member)?.1);
         if self.count_missing_proven(get_trust) == 0 {
             let is_attested = self.election.is_attested;
@@ -53,7 +56,7 @@ impl<L: LogSource> Consensus<L> {
 
     /// Returns the voters that an election without a proven quorum waits for. An old log may lack
     /// the configuration that added some of them.
-    fn list_required_voters(&self) -> MemberMask {
+    pub(super) fn list_required_voters(&self) -> MemberMask {
         let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
         match self.config.rejoin.and_then(|it| it.recorded_voters) {
             Some(RecordedVoters { min_index, voters }) if index < min_index => {

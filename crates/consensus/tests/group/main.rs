@@ -10,4 +10,5 @@ mod randomized;
 mod reads;
 mod rejoin;
 mod replication;
+mod restore;
 mod voter_wait;

@@ -1,0 +1,115 @@
+//! Groups of which only some members were restored from a backup.
+
+use bytes::Bytes;
+use zledger_consensus::{DiskOrigin, Entry, HardState, RejoinWait, TERMS_PER_RESTORE};
+
+use crate::checker::Checker;
+use crate::cluster::{Cluster, Options};
+use crate::disk::Disk;
+
+const RESTORED_MEMBERS: [u8; 2] = [0, 1];
+const OTHER_MEMBER: u8 = 2;
+const FIRST_RESTORE: u64 = TERMS_PER_RESTORE + 1000;
+const SECOND_RESTORE: u64 = TERMS_PER_RESTORE + 2000;
+
+/// The terms of a restored log, and of another one that has an entry which it must not replace.
+const CONFLICTS: [(&[u64], &[u64]); 5] = [
+    (&[1, 1, FIRST_RESTORE], &[1, 1, 1]),
+    // The backup is from the disk of a deposed leader.
+    (&[1, 1, 1, 1, FIRST_RESTORE], &[1, 2, 2]),
+    // The group ran between two restores.
+    (&[1, SECOND_RESTORE], &[1, FIRST_RESTORE, FIRST_RESTORE + 1]),
+    (&[1, 1, 1, SECOND_RESTORE], &[1, FIRST_RESTORE, FIRST_RESTORE + 1]),
+    // The other member was restored earlier, from a longer backup.
+    (&[1, SECOND_RESTORE], &[1, 1, FIRST_RESTORE]),
+];
+
+/// Returns a disk with an entry of each of `terms`, of which only the first is known to be committed.
+fn create_disk(terms: &[u64], origin: DiskOrigin) -> Disk {
+    let payload = Bytes::from_static(b"block");
+    let create_entry =
+        |(index, &term)| Entry { index, term, payload: payload.clone(), ..Entry::default() };
+    let term = *terms.last().unwrap();
+    Disk {
+        hard_state: HardState { term, commit_index: 1, ..HardState::default() },
+        entries: (1..).zip(terms).map(create_entry).collect(),
+        ..Disk::format(origin)
+    }
+}
+
+/// Starts the restored members.
+fn start_restored_members(restored: &[u64], other: Disk, seed: u64) -> Cluster {
+    let mut cluster = Cluster::format(Options { seed, ..Options::new(3) });
+    let disk = create_disk(restored, DiskOrigin::Existing);
+    cluster.checker = Checker { committed: disk.entries[..1].to_vec(), ..Checker::default() };
+    RESTORED_MEMBERS.into_iter().for_each(|member| cluster.replace_disk(member, disk.clone()));
+    cluster.replace_disk(OTHER_MEMBER, other);
+    cluster.start_members(&RESTORED_MEMBERS);
+    cluster
+}
+
+fn attest_restored_members(cluster: &mut Cluster) {
+    RESTORED_MEMBERS.into_iter().for_each(|it| cluster.get_process(it).consensus.attest_disk());
+}
+
+#[test]
+fn restored_members_elect_no_leader_beside_entries_that_the_backup_lacks() {
+    for (restored, other) in CONFLICTS {
+        for (seed, origin) in (0..10).zip([DiskOrigin::Existing, DiskOrigin::RolledBack].repeat(5))
+        {
+            let mut cluster = start_restored_members(restored, create_disk(other, origin), seed);
+            cluster.start_members(&[OTHER_MEMBER]);
+            cluster.assert_leaderless();
+            let wait = cluster.get_status(0).rejoin_wait;
+            assert!(matches!(wait, Some(RejoinWait::Restore(_))), "{other:?}: {wait:?}");
+        }
+    }
+}
+
+#[test]
+fn attestation_does_not_override_a_running_member_with_entries_that_the_backup_lacks() {
+    for (restored, other) in CONFLICTS {
+        for (seed, origin) in (0..10).zip([DiskOrigin::Existing, DiskOrigin::RolledBack].repeat(5))
+        {
+            let mut cluster = start_restored_members(restored, create_disk(other, origin), seed);
+            cluster.start_members(&[OTHER_MEMBER]);
+            attest_restored_members(&mut cluster);
+            cluster.assert_leaderless();
+            // An operator who stops all members to repeat the restore may begin with this one.
+            cluster.crash_members(&[OTHER_MEMBER]);
+            cluster.assert_leaderless();
+        }
+    }
+}
+
+#[test]
+fn member_that_starts_after_an_attested_restore_keeps_its_last_entries() {
+    for (restored, other) in CONFLICTS {
+        let disk = create_disk(other, DiskOrigin::Existing);
+        let mut cluster = start_restored_members(restored, disk.clone(), 0);
+        attest_restored_members(&mut cluster);
+        cluster.assert_convergence();
+        cluster.start_members(&[OTHER_MEMBER]);
+        cluster.run_ticks(100);
+        assert_eq!(cluster.get_disk(OTHER_MEMBER).entries, disk.entries);
+        assert!(cluster.get_process(OTHER_MEMBER).consensus.get_conflict_index().is_some());
+    }
+}
+
+#[test]
+fn member_with_nothing_that_the_backup_lacks_joins_the_restored_ones() {
+    let restored = [1, 1, 3, 3, SECOND_RESTORE];
+    let others: [&[u64]; 5] =
+        [&[1], &[1, 1, 3, 3], &[1, 2, 2], &[1, 1, FIRST_RESTORE], &[1, 1, 3, 3, FIRST_RESTORE]];
+    for (seed, other) in (0..).zip(others) {
+        for (origin, is_attested) in [(DiskOrigin::Existing, false), (DiskOrigin::RolledBack, true)]
+        {
+            let mut cluster = start_restored_members(&restored, create_disk(other, origin), seed);
+            cluster.start_members(&[OTHER_MEMBER]);
+            if is_attested {
+                attest_restored_members(&mut cluster);
+            }
+            cluster.assert_convergence();
+        }
+    }
+}
