@@ -3,6 +3,8 @@
 //! Their logs have different entries with the same index and term, which Raft and the log repair
 //! take for equal. So a cluster is identified by its *creation time*, the time of its first
 //! committed block that has one, and a replica ignores messages with another creation time.
+//!
+//! The time is also kept in a file, for the repair of a log that has lost that block.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,17 +12,50 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use zledger_consensus::Entry;
+use zledger_storage::Disk;
 
 use crate::decode_block;
+use crate::hint_file::{load_hint, store_hint};
 
-#[derive(Default)]
+const FILE_NAME: &str = "creation-time";
+
 pub(crate) struct ClusterId {
     creation_time_ms: OnceLock<u64>,
+    /// The time in the file.
+    stored_time_ms: Mutex<Option<u64>>,
     /// The creation time of each replica whose latest message had another one.
     other_times_ms: Mutex<BTreeMap<u8, u64>>,
 }
 
 impl ClusterId {
+    pub fn load(disk: &dyn Disk) -> Self {
+        let bytes = load_hint(disk, FILE_NAME).and_then(|bytes| bytes.try_into().ok());
+        Self {
+            creation_time_ms: OnceLock::new(),
+            stored_time_ms: Mutex::new(bytes.map(u64::from_le_bytes)),
+            other_times_ms: Mutex::default(),
+        }
+    }
+
+    /// Writes the creation time to the file, once it is known and unless the file has it.
+    pub fn store_creation_time(&self, disk: &dyn Disk) -> io::Result<()> {
+        let stored_time_ms = *self.stored_time_ms.lock();
+        if let Some(time_ms) = self.get_creation_time_ms().filter(|&it| Some(it) != stored_time_ms)
+        {
+            store_hint(disk, FILE_NAME, &time_ms.to_le_bytes())?.sync()?;
+            disk.sync_directory()?;
+            *self.stored_time_ms.lock() = Some(time_ms);
+        }
+        Ok(())
+    }
+
+    /// Takes the time in the file, unless the log has shown one.
+    pub fn adopt_stored_time(&self) {
+        if let Some(time_ms) = *self.stored_time_ms.lock() {
+            self.creation_time_ms.get_or_init(|| time_ms);
+        }
+    }
+
     /// Returns `None` until a block with a time is known to be committed.
     pub fn get_creation_time_ms(&self) -> Option<u64> {
         self.creation_time_ms.get().copied()
@@ -58,9 +93,9 @@ impl ClusterId {
         }
     }
 
-    /// Returns whether a peer is of a cluster that was created later.
-    pub fn is_superseded(&self) -> bool {
-        self.other_times_ms.lock().values().max().copied() > self.get_creation_time_ms()
+    /// Returns whether a peer is of another cluster.
+    pub fn has_foreign_peer(&self) -> bool {
+        !self.other_times_ms.lock().is_empty()
     }
 
     /// Names the peers of other clusters, if there are any, to complete "waiting for".

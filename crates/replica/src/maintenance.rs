@@ -203,6 +203,8 @@ impl Actor for Maintenance {
         if is_sync_due {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;
+            // After a lack of space or of file descriptors, the next call tries again.
+            _ = self.context.cluster_id.store_creation_time(&*self.disk);
         }
         let cost = self.step_indexes()? + self.step_snapshot()?;
         let delay_us = match cost + self.step_discard(cost)? {

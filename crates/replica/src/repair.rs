@@ -107,7 +107,10 @@ impl RepairHost {
                 }
                 self.answer_request(from, gap, context, ports)
             }
-            RepairMessage::Request(gap) if !context.cluster_id.is_superseded() => {
+            // The sender's cluster is unknown. Of two, it is taken to be the one that has a leader.
+            RepairMessage::Request(gap)
+                if !context.cluster_id.has_foreign_peer() || context.get_leader().is_some() =>
+            {
                 self.answer_request(from, gap, context, ports)
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
@@ -152,13 +155,15 @@ impl RepairHost {
         Ok(())
     }
 
-    /// Finds the cluster's creation time, if the start of the damaged log is intact.
+    /// Finds the cluster's creation time in the start of the damaged log, or else in its file.
     fn identify_cluster(&self, context: &Context) -> io::Result<()> {
         let is_unknown = context.cluster_id.get_creation_time_ms().is_none();
         let Some(repair) = self.repair.as_ref().filter(|_| is_unknown) else { return Ok(()) };
         let salvage = repair.get_salvage();
         let committed = 1..salvage.get_hard_state().commit_index.saturating_add(1);
-        context.cluster_id.observe_entries(&salvage.read_entries(committed, MAX_REPLY_BYTES)?)
+        context.cluster_id.observe_entries(&salvage.read_entries(committed, MAX_REPLY_BYTES)?)?;
+        context.cluster_id.adopt_stored_time();
+        Ok(())
     }
 
     /// Returns the time of the next call. Fails with `Interrupted` when the repair is finished.

@@ -9,6 +9,7 @@ use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
 use zledger_types::{Genesis, MemberSet, Signer};
 
+use crate::cluster_id::ClusterId;
 use crate::context::Context;
 use crate::history::History;
 use crate::keys::SigningKeys;
@@ -65,6 +66,7 @@ impl<P: Ports> Replica<P> {
         let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
         let repair = suspension.and_then(Suspension::into_repair);
+        let cluster_id = ClusterId::load(&*config.disk);
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
@@ -104,7 +106,7 @@ impl<P: Ports> Replica<P> {
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
-            cluster_id: Default::default(),
+            cluster_id,
             is_removed: false.into(),
             is_endorsement_overdue: false.into(),
             peer_versions: PeerVersions::new(signer.replica),

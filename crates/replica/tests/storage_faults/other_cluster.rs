@@ -2,7 +2,7 @@
 
 use zledger_storage::MemoryDisk;
 
-use crate::damage::{Damage, damage_file, list_segments};
+use crate::damage::{Damage, damage_file, list_segments, remove_files};
 use crate::region::{Region, assert_waiting};
 
 /// Returns the disks of a cluster with more elections and blocks, and the cluster that replaced it.
@@ -60,6 +60,51 @@ fn log_is_not_repaired_from_an_earlier_cluster() {
     region.run_for(3000);
     assert_waiting(&mut region, 1, "the repair of its log");
     region.start(2);
+    region.wait_until("replica 1 is ready", |region| region.is_ready(1));
+    region.check_resends(1);
+}
+
+#[test]
+fn log_without_its_first_block_is_repaired_only_by_its_own_cluster() {
+    let mut region = Region::create(3, 300);
+    region.run_for(3000);
+    let mut later = Region::create(3, 0);
+    later.run_for(1000);
+    later.create_cluster(500);
+    later.run_for(1000);
+    later.kill_all();
+    region.kill_all();
+    region.machines[0].disk = later.machines[0].disk.clone();
+    let disk = &region.machines[1].disk;
+    damage_file(disk, &list_segments(disk)[0], Damage::Removal, 0);
+    [0, 1].into_iter().for_each(|index| region.start(index));
+    region.run_for(3000);
+    assert_waiting(&mut region, 1, "the repair of its log");
+    region.kill(1);
+    region.start(2);
+    region.run_for(3000);
+    region.start(1);
+    region.wait_until("replica 1 is ready", |region| region.is_ready(1));
+    region.check_resends(1);
+}
+
+#[test]
+fn running_cluster_repairs_a_log_of_unknown_origin_beside_a_disk_of_a_later_one() {
+    let mut region = Region::create(5, 300);
+    let mut later = Region::create(5, 0);
+    later.run_for(1000);
+    later.create_cluster(4);
+    later.run_for(1000);
+    later.kill_all();
+    region.kill(0);
+    region.machines[0].disk = later.machines[0].disk.clone();
+    region.start(0);
+    region.run_for(3000);
+    region.kill(1);
+    let disk = &region.machines[1].disk;
+    damage_file(disk, &list_segments(disk)[0], Damage::Removal, 0);
+    remove_files(disk, "creation-time");
+    region.start(1);
     region.wait_until("replica 1 is ready", |region| region.is_ready(1));
     region.check_resends(1);
 }
