@@ -17,7 +17,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use zledger_consensus::Entry;
-use zledger_replica::{decode_block, find_recorded_log_end, is_restore_entry, is_restored_between};
+use zledger_replica::{
+    decode_block, find_recorded_log_end, has_rejoined, is_restore_entry, is_restored_between,
+};
 use zledger_storage::Salvage;
 use zledger_types::get_unix_ms;
 
@@ -60,8 +62,12 @@ pub(crate) struct SurvivingLog {
     /// The last intact block, other than a restore's entry. Its height is 0 if there is none.
     pub end: LogPosition,
     committed_height: u64,
+    /// The height that the directory's other files show the log to have reached.
+    recorded_height: u64,
     /// Whether the log may once have had more blocks. Zeros over them leave no trace in the log.
     has_lost_tail: bool,
+    /// Whether the replica did not know itself to be behind.
+    has_rejoined: bool,
     salvage: Salvage,
 }
 
@@ -76,11 +82,22 @@ impl SurvivingLog {
         for directory in moved_directories {
             logs.push(Self::scan_directory(OverlayDisk::lock_directory(&directory)?, directory)?);
         }
+        // A replica that has rejoined has every committed block of its earlier directories again.
+        let mut rejoined_end = None::<LogPosition>;
+        for index in [0].into_iter().chain((1..logs.len()).rev()) {
+            let log = &mut logs[index];
+            if rejoined_end.is_some_and(|end| end > log.end && end.height >= log.recorded_height) {
+                log.has_lost_tail = false;
+            } else if log.has_rejoined && !log.has_lost_tail {
+                rejoined_end = Some(log.end);
+            }
+        }
         Ok(logs)
     }
 
     fn scan_directory(disk: Arc<OverlayDisk>, directory: PathBuf) -> Result<Self> {
-        let recorded_height = find_recorded_log_end(&*disk)?;
+        let (recorded_height, has_rejoined) =
+            (find_recorded_log_end(&*disk)?, has_rejoined(&*disk)?);
         let salvage =
             Salvage::scan(disk).with_context(|| format!("cannot read the log in {directory:?}"))?;
         let (height, committed_height) =
@@ -90,7 +107,9 @@ impl SurvivingLog {
             directory,
             end: LogPosition::default(),
             committed_height,
+            recorded_height,
             has_lost_tail,
+            has_rejoined,
             salvage,
         };
         match (log.read_entry(height.saturating_sub(1))?, log.read_entry(height)?) {

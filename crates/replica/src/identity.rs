@@ -73,6 +73,13 @@ pub fn format_directory(
     Identity { is_unused, ..Identity::new(signer, origin, index_secret) }.store(&**disk)
 }
 
+/// Returns whether the directory `disk` has an identity, and is not waiting to rejoin after a loss.
+pub fn has_rejoined(disk: &dyn Disk) -> io::Result<bool> {
+    let copies = [read_copy(disk, FILE_NAMES[0])?, read_copy(disk, FILE_NAMES[1])?];
+    let identity = copies.into_iter().flatten().reduce(Identity::merge_copy);
+    Ok(identity.is_some_and(|it| it.origin == DiskOrigin::Existing))
+}
+
 impl Identity {
     pub fn new(signer: &Signer, origin: DiskOrigin, index_secret: [u8; 16]) -> Self {
         Self {

@@ -55,7 +55,7 @@ pub use executor::{Executor, ExecutorInput};
 pub use gateway_host::{GatewayHost, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
 pub use history::decode_block;
-pub use identity::format_directory;
+pub use identity::{format_directory, has_rejoined};
 pub use keys::KeyStore;
 pub use log_host::{LogHost, Preallocation};
 pub use maintenance::Maintenance;

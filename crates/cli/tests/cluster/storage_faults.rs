@@ -17,7 +17,11 @@ use crate::support::{
 /// Enough for the bits that `corrupt_disk` flips on different replicas to be sectors apart.
 const TRANSFER_COUNT: u64 = 1000;
 
-fn run_server_command(cluster: &TestCluster, replica: &ReplicaName, arguments: &[&str]) -> Output {
+pub fn run_server_command(
+    cluster: &TestCluster,
+    replica: &ReplicaName,
+    arguments: &[&str],
+) -> Output {
     let mut command = Command::new(BINARY);
     command.args(["server", "--config"]).arg(cluster.get_replica_files(replica).config);
     command.args(arguments).output().unwrap()

@@ -1,6 +1,7 @@
 //! A region's restore keeps the blocks of a surviving disk, in whatever order its steps are run.
 
 use std::fs;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use zledger_testbed::ReplicaName;
@@ -9,6 +10,7 @@ use super::{
     assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
     restore_single_replica,
 };
+use crate::storage_faults::run_server_command;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
 const CHECK: &str = "backup check backup";
@@ -71,6 +73,63 @@ async fn host_that_the_restore_left_out_prevents_the_loss_of_its_blocks() {
         waits.any(|wait| wait.contains("were restored from a backup"))
     })
     .await;
+    cluster.kill_replicas(&replicas).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]) {
+    for replica in replicas {
+        wait_until("the replica runs", async || {
+            cluster.get_replica_status(replica).await.is_some()
+        })
+        .await;
+        let output = run_server_command(cluster, replica, &["--attest-disk", "host is gone"]);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn attested_majority_does_not_override_a_host_that_the_restore_left_out() {
+    let (cluster, replicas) = lose_other_disks(3).await;
+    cluster.run_json(CHECK).await;
+    for replica in &replicas[1..] {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    for replica in &replicas[1..] {
+        wait_until("the restored replica reports the conflict", async || {
+            let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
+            wait.is_some_and(|wait| wait.contains("were restored from a backup"))
+        })
+        .await;
+    }
+    attest_disks(&cluster, &replicas[1..]).await;
+    // This is about ten election timeouts.
+    for _ in 0..30 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let statuses = join_all(replicas.iter().map(|it| cluster.get_replica_status(it))).await;
+        assert!(statuses.iter().flatten().all(|it| it.leader.is_none()), "{statuses:?}");
+    }
+    cluster.kill_replicas(&replicas).await;
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn damaged_directory_is_no_obstacle_once_its_replica_has_rejoined() {
+    let (cluster, replicas) = stop_region(3).await;
+    let replica = &replicas[0];
+    let path = cluster.load_config(replica).data_directory.join("log-0000000000");
+    let mut log = fs::read(&path).unwrap();
+    let last_offset = log.iter().rposition(|&byte| byte != 0).unwrap();
+    assert!(last_offset > 1024, "the log has an intact sector");
+    log[last_offset] ^= 5;
+    fs::write(path, log).unwrap();
+    cluster.run_json(&format_restore(replica)).await;
+    assert_refusal(&cluster, &format_disk_copy(replica), "may have had later blocks").await;
+
+    cluster.restart_replicas(&replicas).await;
     cluster.kill_replicas(&replicas).await;
     assert_complete_restore(&cluster, &replicas).await;
 }
