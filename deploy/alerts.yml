@@ -11,8 +11,12 @@ groups:
 
       # Links are read from the leader, because a follower that is cut off reports an old state.
       # Scrapes are staggered, so a leader change can show no leader. Ready followers then stand in.
+      # During an election none is ready, and those that just were stand in.
       - record: replica:zledger_reporting:bool
-        expr: zledger_leader == 1 or on (region) zledger_ready == 1
+        expr: |
+          zledger_leader == 1
+          or on (region) zledger_ready == 1
+          or on (region) max_over_time(zledger_ready[70s]) == 1
       # These series have no replica label, so they continue across a leader change.
       - record: link:zledger_link_mode:max
         expr: |

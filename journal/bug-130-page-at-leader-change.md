@@ -3,8 +3,13 @@
 **Found by** an independent test of the alert rules.
 
 **Cause.** Rules read the leader's series. Scrapes are staggered, so an evaluation can see no leader.
+During the election itself no replica is ready either, which a first fix overlooked.
 
-**Fix.** All such rules use one recorded selector, in which ready followers stand in while a region
-shows no leader. A series that only the leader exports, such as the skew between regions, still has the gap.
+**Fix.** All such rules use one recorded selector. While a region shows no leader, its ready followers
+stand in, and without those the replicas that were ready in the last 70 s. Followers export the skew
+between regions too: polled through four leader changes, they had it throughout, except just after their start.
 
-**Test.** "a page continues while the scrapes of a leader change show no leader" in `alerts.test.yml`. No cost.
+**Tests.** "a page continues while the scrapes of a leader change show no leader" and "a page continues
+while an election leaves no replica ready" in `alerts.test.yml`. Each failed before its part of the fix.
+
+**Cost.** Such an alert continues for 70 s after its region has lost its quorum.

@@ -248,6 +248,27 @@ tests:
               summary: a:1 is unreachable or not ready
               runbook: docs/runbook.md#zledgerreplicadown
 
+  - name: a page continues while an election leaves no replica ready
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_clock_region_skew_seconds{region="sg",replica="0"}', values: 9x2 stale }
+      - { series: 'zledger_leader{region="sg",replica="1"}', values: 0 0 0 0 1 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1 1 1 0 1 }
+      - { series: 'zledger_clock_region_skew_seconds{region="sg",replica="1"}', values: 9x4 }
+      # A replica that has long been cut off stands in for no leader.
+      - { series: 'zledger_ready{region="sg",replica="2"}', values: 0x4 }
+      - { series: 'zledger_clock_paused{region="sg",replica="2"}', values: 1x4 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerRegionClocksSkewed",alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: "{}", value: 4 }
+      - expr: count_over_time(ALERTS{alertname="ZledgerLedgerTimePaused"}[1h])
+        eval_time: 4m
+        exp_samples: []
+
   - name: a page continues while the scrapes of a leader change show no leader
     interval: 1m
     input_series:
