@@ -177,7 +177,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         if now.monotonic_ms() >= self.next_tick_ms && self.pending_base.is_none() {
             let tick_ms = compute_tick_ms(delays, self.reachability.len());
             self.next_tick_ms = now.monotonic_ms() + tick_ms;
-            let queue_delay_ms = delays.iter().map(|delay| delay.queue_ms).max().unwrap_or(0);
+            let queue_delay_ms = delays.iter().map(LinkDelay::exclude_loss_ms).max().unwrap_or(0);
             let budget = self.catch_up.poll_budget(tick_ms, queue_delay_ms);
             self.consensus.set_catch_up_bytes_per_tick(budget);
             self.consensus.tick();

@@ -30,6 +30,10 @@ const MIN_STATUS_INTERVAL_MS: u64 = 20;
 const LAGGING_STATUS_INTERVAL_MS: u64 = 60;
 /// A link lags by two round trips, which allow for one retransmission, and this.
 const LAG_MARGIN_MS: u64 = 250;
+/// Each such loss of probes delays a head that follows large messages by up to one round trip.
+const LOSS_PERCENT_PER_ROUND_TRIP: u64 = 6;
+/// An overloaded link loses probes too, so a longer delay counts as a queue at any loss.
+const MAX_RETRANSMISSION_MS: u64 = 1500;
 
 /// How long an answer on [`Lane::Control`] takes.
 pub(crate) struct LinkDelay {
@@ -37,6 +41,16 @@ pub(crate) struct LinkDelay {
     pub rtt_ms: u64,
     /// How much longer the acknowledgement of a head takes.
     pub queue_ms: u64,
+    /// The percentage of recent probes that got no reply.
+    pub loss_percent: u64,
+}
+
+impl LinkDelay {
+    /// Returns the part of `queue_ms` that retransmissions do not explain.
+    pub fn exclude_loss_ms(&self) -> u64 {
+        let retransmission_ms = self.rtt_ms * self.loss_percent / LOSS_PERCENT_PER_ROUND_TRIP;
+        self.queue_ms.saturating_sub(retransmission_ms.min(MAX_RETRANSMISSION_MS))
+    }
 }
 
 pub(crate) struct Peer {
@@ -128,7 +142,8 @@ impl Peer {
         let senders = self.session.as_ref()?.senders.as_ref();
         let latency_ms = senders.map_or(0, |it| it.heads.window.get_latency_ms(now.monotonic_ms()));
         let rtt_ms = self.link.get_rtt_ms()?;
-        Some(LinkDelay { rtt_ms, queue_ms: latency_ms.saturating_sub(rtt_ms) })
+        let loss_percent = self.link.compute_loss_percent();
+        Some(LinkDelay { rtt_ms, queue_ms: latency_ms.saturating_sub(rtt_ms), loss_percent })
     }
 
     pub fn close_session(&mut self) {

@@ -9,8 +9,13 @@ use super::CHECKPOINT_INTERVAL_MS;
 const MIN_BYTES_PER_MS: u64 = 32;
 /// The minimum for large entries. At one entry per checkpoint interval, the lag would stay constant.
 const MIN_ENTRIES_PER_INTERVAL: u64 = 2;
-/// The rate falls while a head waits in a queue for longer than this.
+/// A head is delayed if its acknowledgement is later than this.
 const MAX_QUEUE_DELAY_MS: u64 = 500;
+/// A queue persists, and a random delay ends. The rate stops growing once heads have been delayed for
+/// this long.
+const HOLD_DURATION_MS: u64 = 700;
+/// It falls once they have been delayed for this long.
+const DECREASE_DURATION_MS: u64 = 2000;
 /// The rate changes by this fraction per tick, or about fourfold before a queue is noticed.
 const RATE_STEP_DIVISOR: u64 = 7;
 
@@ -21,6 +26,8 @@ pub(super) struct CatchUpPacer {
     /// The bytes sent that the rate has not yet covered.
     excess_bytes: u64,
     last_entry_bytes: u64,
+    /// How long the delay has been above [`MAX_QUEUE_DELAY_MS`].
+    delay_duration_ms: u64,
 }
 
 impl CatchUpPacer {
@@ -34,13 +41,20 @@ impl CatchUpPacer {
     pub fn poll_budget(&mut self, tick_ms: u64, queue_delay_ms: u64) -> u64 {
         let rate = self.bytes_per_ms;
         let min_rate = MIN_ENTRIES_PER_INTERVAL * self.last_entry_bytes / CHECKPOINT_INTERVAL_MS;
-        self.bytes_per_ms = MIN_BYTES_PER_MS.max(min_rate).max(match self.excess_bytes {
-            _ if queue_delay_ms > MAX_QUEUE_DELAY_MS => rate / 2,
+        let min_rate = min_rate.max(MIN_BYTES_PER_MS);
+        let is_delayed = queue_delay_ms > MAX_QUEUE_DELAY_MS;
+        self.delay_duration_ms = if is_delayed { self.delay_duration_ms + tick_ms } else { 0 };
+        self.bytes_per_ms = min_rate.max(match self.excess_bytes {
+            _ if self.delay_duration_ms > DECREASE_DURATION_MS => rate / 2,
+            _ if self.delay_duration_ms > HOLD_DURATION_MS => rate,
             0 => rate - rate / RATE_STEP_DIVISOR,
             excess_bytes if excess_bytes < rate * tick_ms => rate,
             _ => rate + rate / RATE_STEP_DIVISOR,
         });
-        let allowance = self.bytes_per_ms * tick_ms;
+        // This keeps the bytes sent during one delay constant, so a real queue stops growing at once.
+        let reduced_rate =
+            self.bytes_per_ms * MAX_QUEUE_DELAY_MS / queue_delay_ms.max(MAX_QUEUE_DELAY_MS);
+        let allowance = reduced_rate.max(min_rate) * tick_ms;
         self.excess_bytes = self.excess_bytes.saturating_sub(allowance);
         allowance.saturating_sub(self.excess_bytes)
     }

@@ -94,9 +94,8 @@ fn region_catches_up_with_large_checkpoints_while_heads_are_delayed() {
     assert!(latest <= lagging + 3, "region 2 is at checkpoint {lagging} of {latest}");
 }
 
-/// A known issue: the pacer takes delays that are no queue, such as retransmissions, for one.
+/// Delays that are no queue, such as retransmissions, must not lower the rate.
 #[test]
-#[should_panic(expected = "the catch-up is limited on a fast link")]
 fn random_delays_do_not_limit_the_catch_up() {
     let mut cluster = start_cluster_with_large_heads();
     cluster.network.isolate_region(2);
@@ -106,4 +105,16 @@ fn random_delays_do_not_limit_the_catch_up() {
     cluster.run_with_load(10_000);
     let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
     assert!(latest <= lagging + 3, "the catch-up is limited on a fast link");
+}
+
+#[test]
+fn retransmissions_on_a_lossy_link_do_not_limit_the_catch_up() {
+    let mut cluster = start_cluster_with_large_heads();
+    cluster.network.isolate_region(2);
+    cluster.run_for(60_000);
+    cluster.network.heal_links();
+    cluster.network.retransmission_delay_ms = 400;
+    cluster.run_with_load(20_000);
+    let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
+    assert!(latest <= lagging + 3, "region 2 is at checkpoint {lagging} of {latest}");
 }
