@@ -22,7 +22,9 @@ restored member decides. Peers answer its request with the end of their logs (`L
 and it campaigns only once every reachable voter's end is in its backup, or superseded there. A conflict stays
 recorded after that peer stops. A host that returns after an attested restore now also keeps the blocks whose
 commit it had not stored, and is quarantined. The tests are `restore` in `crates/consensus/tests/group`, and
-`attested_majority_does_not_override_a_host_that_the_restore_left_out`.
+`attested_majority_does_not_override_a_host_that_the_restore_left_out`. An independent test of the operator's
+procedures showed the third and fourth way on real processes, and their reverse: a host that was restored
+late, after a repeated check, took the leadership of its running region and stopped it.
 
 **Cost and limits.** With a voter down, an attested restore elects no leader for three election timeouts after
 the start. A left-out voter that is under repair, or is behind and runs release 0.2, cannot report its log, so

@@ -159,6 +159,10 @@ impl<L: LogSource> Consensus<L> {
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
+                // The candidate may not be in this member's configuration, and would wait for it.
+                if self.rejoin.get_trust() == Trust::Behind {
+                    self.send(from, Body::Announcement);
+                }
                 self.report_configuration(from);
             }
             Body::VoteReply { is_pre_vote, is_granted, candidate_incarnation } => {

@@ -113,3 +113,23 @@ fn member_with_nothing_that_the_backup_lacks_joins_the_restored_ones() {
         }
     }
 }
+
+#[test]
+fn member_that_is_restored_after_a_repeated_check_joins_the_running_ones() {
+    for seed in 0..20 {
+        let disk = create_disk(&[1, SECOND_RESTORE], DiskOrigin::Existing);
+        let mut cluster = start_restored_members(&[1, FIRST_RESTORE], disk, seed);
+        // A leader that was not attested skips no terms.
+        for member in RESTORED_MEMBERS {
+            cluster.get_process(member).consensus.attest_disk();
+            cluster.run_ticks(1);
+            cluster.crash_members(&[member]);
+            cluster.start_members(&[member]);
+        }
+        cluster.assert_convergence();
+        assert!(cluster.get_status(0).term < SECOND_RESTORE);
+        cluster.start_members(&[OTHER_MEMBER]);
+        cluster.run_ticks(100);
+        cluster.assert_convergence();
+    }
+}
