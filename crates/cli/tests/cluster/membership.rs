@@ -13,6 +13,7 @@ use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequ
 use zledger_config::get_replica_server_name;
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 
+use crate::credentials::create_credential;
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const SENDER_COUNT: usize = 6;
@@ -185,6 +186,29 @@ async fn every_replica_of_a_region_is_replaced() {
     })
     .await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn another_operator_completes_a_replacement_that_failed_after_its_promotion() {
+    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 1).await;
+    create_credential(&cluster, "second", "operator").await;
+    cluster.run_text("admin credential issue second/operator.pem --holder second").await;
+    let url = get_url(&cluster, "sg", 1).await;
+    let operator = cluster.get_client("operator");
+    let spare = operator.pin_url(&url).unwrap().with_retries(true);
+    let enrollment = spare.enroll_key("sg").await.unwrap().enrollment;
+    // The steps of `replace-replica sg 0` up to the promotion, whose id depends on both indexes.
+    let promotion_id = "1c5111e6-4584-8eb0-a8a1-31fb4cbb7b45".parse().unwrap();
+    for (id, action) in [
+        (Uuid::new_v4(), AdminAction::AddLearner { enrollment }),
+        (promotion_id, AdminAction::PromoteLearner { replica: 1 }),
+    ] {
+        let outcome = operator.send_admin_command("sg", &AdminRequest { id, action }).await;
+        assert_eq!(outcome.unwrap().status, OutcomeStatus::Settled);
+    }
+    cluster.controller.wait_until_ready(&ReplicaName::new("sg", 1), TIMEOUT).await.unwrap();
+    let command = format!("admin replace-replica sg 0 {url} --credential second");
+    assert_eq!(list_field(&cluster.run_json(&command).await, "replica"), [json!(1)]);
 }
 
 #[tokio::test]

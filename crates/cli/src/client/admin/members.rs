@@ -210,7 +210,7 @@ impl<'a> Region<'a> {
     async fn send_promotion(&self, id: Uuid, replica: u8) -> Result<bool> {
         let request = AdminRequest { id, action: AdminAction::PromoteLearner { replica } };
         match self.send_step(&request).await {
-            // Another operator has sent it.
+            // The id is that of another command. Another operator's promotion is no conflict.
             Err(error) if error.has_code(ProblemCode::IdConflict) => Ok(false),
             result => Ok(result?),
         }

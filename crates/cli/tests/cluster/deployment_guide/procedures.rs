@@ -71,6 +71,11 @@ async fn prepare_replacement(
 /// Replaces replica 2 of the region with `region_index`, and makes the new replica its leader.
 async fn replace_host(deployment: &mut Deployment, region_index: usize) {
     let url = prepare_replacement(deployment, region_index, 3).await;
+    start_replacement(deployment, region_index, url).await;
+}
+
+/// Adds the prepared replica 3 with `url` in place of replica 2, and makes it the leader.
+async fn start_replacement(deployment: &mut Deployment, region_index: usize, url: String) {
     let Deployment { hosts, clients: [operator, ..], services, .. } = deployment;
     let (region, host_index) = (REGIONS[region_index], 3 * region_index + 2);
     services[host_index] = hosts[host_index].start_service();
@@ -165,6 +170,33 @@ async fn replicas_with_corrected_addresses_form_a_majority() {
     }
     (1..3).for_each(|index| services[index] = hosts[index].start_service());
     payer.run_script("zledger account open sg:1:1003 EUR --timeout 60", "").await;
+}
+
+/// Either leader's attempt gives a session, so both recorded addresses are wrong.
+#[tokio::test]
+async fn configured_wan_address_overrides_a_wrongly_recorded_one() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    let wrong_address = deployment.port_claim.local_addr().unwrap().to_string();
+    for region_index in 0..2 {
+        let url = prepare_replacement(&mut deployment, region_index, 3).await;
+        edit_config(&deployment.hosts[3 * region_index + 2], |config| {
+            config.advertise.as_mut().unwrap().wan_address = wrong_address.clone();
+        });
+        start_replacement(&mut deployment, region_index, url).await;
+    }
+    let Deployment { hosts, clients, services, .. } = &mut deployment;
+    let address = ServerConfig::load(&hosts[5].0.join("etc/server.toml")).unwrap().wan_address;
+    for (service, host) in services.iter_mut().zip(&hosts[..3]) {
+        edit_config(host, |config| config.remote_regions[0].wan_addresses.push(address));
+        stop_service(service).await;
+        *service = host.start_service();
+        wait_until_ready(&clients[0]).await;
+    }
+    for region in REGIONS {
+        run_admin(&clients[0], &format!("transfer-leadership {region} 3")).await;
+    }
+    settle_second_transfer(clients).await;
 }
 
 #[tokio::test]
