@@ -19,5 +19,7 @@
 `deployment_guide::procedures::replacement_survives_a_mistyped_url_and_a_corrected_address`. The third
 part has no test of its own.
 
-**Cost.** A mistyped URL records one rejected command. A replacement that another operator or an earlier
-release left between its last two steps is finished with `remove-replica`.
+**Cost.** A mistyped URL records one rejected command. A replacement that an earlier release left between
+its last two steps is finished with `remove-replica`. Another operator can resume one, because a resend is
+not compared by its credential: `membership::another_operator_completes_a_replacement_that_failed_after_its_promotion`
+passed without any change.

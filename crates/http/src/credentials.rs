@@ -28,7 +28,7 @@ const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
-/// A replica that awaits its addition has no chain in which to find the operator's credential. It
+/// A replica gets no chain in which to find the operator's credential until its key is listed. It
 /// only states its public key there, which takes effect through a recorded operator's command.
 const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -99,7 +99,7 @@ impl<B: Backend> CredentialCheck<B> {
 
     pub fn select_rule(&self, route: &str, method: &Method) -> RouteRule {
         let is_open_to_operators =
-            route == COMMAND_ROUTE || (route == ENROLLMENT_ROUTE && self.is_awaiting_addition());
+            route == COMMAND_ROUTE || (route == ENROLLMENT_ROUTE && self.may_be_unlisted());
         let may_be_unrecorded = (is_open_to_operators
             && self.identity.principal == Principal::Operator)
             || OPEN_ROUTES.contains(&route)
@@ -154,10 +154,11 @@ impl<B: Backend> CredentialCheck<B> {
         if was_active { !self.is_active() } else { self.is_revoked() }
     }
 
-    fn is_awaiting_addition(&self) -> bool {
-        let membership = self.backend.get_membership();
+    /// Returns whether the replica awaits its addition, or has no leader, as when its peers refuse it.
+    fn may_be_unlisted(&self) -> bool {
+        let (membership, status) = (self.backend.get_membership(), self.backend.get_status());
         let next_index = membership.history.get_next_index(membership.region);
-        u16::from(self.backend.get_status().replica) >= next_index
+        u16::from(status.replica) >= next_index || status.leader.is_none()
     }
 
     fn can_refuse_monitoring(&self) -> bool {

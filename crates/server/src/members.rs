@@ -244,14 +244,16 @@ impl MemberFollower {
     /// The chain gets another region's sets only from its leader, which may be listed in none of the
     /// executed ones. And the chain of a removed replica may never get its removal.
     fn apply_announced_sets(&self, history: &MemberHistory) {
-        let own_sets = history.get_chain(self.service.get_membership().region);
+        let membership = self.service.get_membership();
+        let own_sets = history.get_chain(membership.region);
         if is_in_removed_majority(own_sets.iter().map(|it| &it.set), self.config.replica) {
             self.service.mark_removed();
         }
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
+                let histories = (&membership.history, history);
                 let directory =
-                    build_directory(history, (region, &remote.name), &remote.wan_addresses);
+                    build_directory(histories, (region, &remote.name), &remote.wan_addresses);
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -259,13 +261,20 @@ impl MemberFollower {
 }
 
 /// Lists the replicas that can lead `region`. A `configured` address overrides a recorded one.
+///
+/// A set that is only `announced` may be one that a restore gave up. It therefore retires only
+/// replicas that could run a region of their own.
 fn build_directory(
-    history: &MemberHistory,
+    (executed, announced): (&MemberHistory, &MemberHistory),
     (region, name): (RegionId, &str),
     configured: &[SocketAddr],
 ) -> RegionDirectory {
-    let MemberSet { members, .. } = history.get_latest(region);
-    let replicas = members.iter().filter_map(|(&replica, member)| {
+    let sets = announced.get_chain(region).iter().map(|it| &it.set);
+    let is_retired = |replica| {
+        executed.is_retired(region, replica) || is_in_removed_majority(sets.clone(), replica)
+    };
+    let members = [executed, announced].into_iter().flat_map(|it| &it.get_latest(region).members);
+    let replicas = members.filter(|it| !is_retired(*it.0)).filter_map(|(&replica, member)| {
         let recorded = || member.endpoints.as_ref()?.wan_address.parse().ok();
         let address = configured.get(usize::from(replica)).copied().or_else(recorded)?;
         Some((
@@ -273,14 +282,14 @@ fn build_directory(
             PeerReplica { address, server_name: get_replica_server_name(name, replica) },
         ))
     });
-    let retired = (0..=u8::MAX).filter(|&replica| history.is_retired(region, replica));
+    let retired = (0..=u8::MAX).filter(|&replica| is_retired(replica));
     RegionDirectory { replicas: replicas.collect(), retired: retired.collect() }
 }
 
 #[cfg(test)]
 mod tests {
     use zledger_types::encoding::Format;
-    use zledger_types::{EndorsedMemberSet, Member, Region, Signer};
+    use zledger_types::{EndorsedMemberSet, Member, MemberChange, Region, Signer};
 
     use super::*;
 
@@ -321,12 +330,36 @@ mod tests {
         let set = MemberSet { number: 1, height: 1, members, ..history.get_latest(region).clone() };
         let signer = Signer { ledger: history.ledger(), region, replica: 0, key };
         let signatures = vec![signer.sign(set.compute_hash())];
+        let initial = history.clone();
         history.insert(&Arc::new(EndorsedMemberSet { set, signatures })).unwrap();
 
         for (configured, address) in [(&[old][..], recorded), (&[old, relay], relay)] {
             let replica = PeerReplica { address, server_name: "replica-1.sg.zledger".into() };
             let expected = RegionDirectory { replicas: [(1, replica)].into(), retired: [0].into() };
-            assert_eq!(build_directory(&history, (region, "sg"), configured), expected);
+            for executed in [&history, &initial] {
+                let actual = build_directory((executed, &history), (region, "sg"), configured);
+                assert_eq!(actual, expected);
+            }
+        }
+    }
+
+    #[test]
+    fn removal_of_a_minority_retires_it_only_once_it_is_executed() {
+        let (keys, region) = ([0, 1, 2].map(|it| SigningKey::from_bytes(&[it; 32])), RegionId(0));
+        let replica_keys = keys.iter().map(Into::into).collect();
+        let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
+        let initial = Membership::new(&genesis.unwrap(), region);
+        let set = initial.derive_successor(&MemberChange::Remove(2), 1).unwrap();
+        let (ledger, mut announced) = (initial.history.ledger(), initial.history.clone());
+        let signers = (0..).zip(keys).map(|(replica, key)| Signer { ledger, region, replica, key });
+        let signatures = signers.map(|it| it.sign(set.compute_hash())).collect();
+        announced.insert(&Arc::new(EndorsedMemberSet { set, signatures })).unwrap();
+
+        let configured = ["10.0.0.1:1".parse().unwrap(); 3];
+        for (executed, is_retired) in [(&initial.history, false), (&announced, true)] {
+            let directory = build_directory((executed, &announced), (region, "sg"), &configured);
+            assert_eq!(directory.retired.contains(&2), is_retired);
+            assert_eq!(directory.replicas.contains_key(&2), !is_retired);
         }
     }
 }

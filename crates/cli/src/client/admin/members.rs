@@ -160,6 +160,10 @@ impl<'a> Region<'a> {
             self.name
         );
         ensure!(replaced != Some(index), "{url} is replica {index} itself");
+        let is_resumed = self.find_member(index).is_ok();
+        if is_resumed {
+            self.check_host_is_member(url, index, &replica_client).await?;
+        }
         let promotion_id = replaced.map(|old| compute_promotion_id(old, index));
         if let Some((old, id)) = replaced.zip(promotion_id)
             && self.find_member(index).is_ok_and(|member| member.is_voter)
@@ -170,7 +174,6 @@ impl<'a> Region<'a> {
                  replica {old}; to remove that one without a replacement, use `remove-replica`"
             );
         }
-        let is_resumed = self.find_member(index).is_ok();
         let replaced = match replaced {
             Some(old) if is_resumed && self.find_member(old).is_err() => None,
             Some(old) => Some(self.find_member(old)?.replica),
@@ -204,6 +207,22 @@ impl<'a> Region<'a> {
             Some(old) => self.remove_replica(old).await,
             None => Ok(()),
         }
+    }
+
+    /// Fails unless the host at `url` gets a leader. Its peers refuse it without the key of `index`.
+    async fn check_host_is_member(&self, url: &str, index: u8, client: &Client) -> Result<()> {
+        let start_time = Instant::now();
+        while client.get_status(self.name).await?.leader.is_none() {
+            ensure!(
+                start_time.elapsed() < self.client.get_timeout(),
+                "{url} has index {index}, which a member of {} has already, and knows no leader. If \
+                 it is another host, prepare it again with an unused index. Otherwise check its \
+                 [advertise] addresses, or use `rotate-key` if it has lost its signing key",
+                self.name
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns whether the command with `id`, which may be recorded already, has promoted `replica`.

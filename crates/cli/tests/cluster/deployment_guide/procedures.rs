@@ -245,6 +245,42 @@ async fn replica_with_a_lost_signing_key_votes_until_its_key_is_rotated() {
 }
 
 #[tokio::test]
+async fn replica_that_lost_its_disk_and_its_key_gets_a_new_key() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let Deployment { hosts, clients, services, .. } = &mut deploy_ledger(directory.path()).await;
+    stop_service(&mut services[1]).await;
+    fs::write(hosts[1].0.join("etc/signing.key"), [7; 32]).unwrap();
+    fs::remove_file(hosts[1].0.join("etc/listing-sg-1.json")).unwrap();
+    fs::remove_dir_all(directory.path().join("data/sg-1")).unwrap();
+    hosts[1].run_script("zledger server --config etc/server.toml --format replacement", "").await;
+    services[1] = hosts[1].start_service();
+    run_admin(&clients[0], "rotate-key sg 1").await;
+    wait_until_ready(&clients[0]).await;
+}
+
+#[tokio::test]
+async fn second_host_with_the_index_of_a_member_is_not_reported_as_added() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let mut deployment = deploy_ledger(directory.path()).await;
+    let url = prepare_replacement(&mut deployment, 0, 3).await;
+    let Deployment { hosts, clients: [operator, ..], services, .. } = &mut deployment;
+    services[2] = hosts[2].start_service();
+    run_admin(operator, &format!("replace-replica sg 2 {url}")).await;
+    let record_path = operator.0.join("added-replicas-sg.json");
+    fs::remove_file(&record_path).unwrap();
+
+    stop_service(&mut services[2]).await;
+    fs::write(hosts[2].0.join("etc/signing.key"), [7; 32]).unwrap();
+    fs::remove_file(hosts[2].0.join("etc/listing-sg-3.json")).unwrap();
+    fs::remove_dir_all(directory.path().join("data/sg-3")).unwrap();
+    hosts[2].run_script("zledger server --config etc/server.toml --format replacement", "").await;
+    services[2] = hosts[2].start_service();
+    let command = format!("admin add-replica sg {url} --timeout 10");
+    assert_failure(&run_command(&operator.0, &command).await, "has index 3, which a member");
+    assert!(!record_path.exists(), "the host is recorded as replica 3");
+}
+
+#[tokio::test]
 async fn host_is_replaced_and_its_region_restored() {
     let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
     let mut deployment = deploy_ledger(directory.path()).await;
