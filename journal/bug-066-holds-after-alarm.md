@@ -9,38 +9,50 @@ that an honest region had accepted after the loss and had never delivered.
 
 ## Fix
 
-At protocol version 3 the source asks about its oldest open hold. The destination answers with a certified
-head that shows the channel as stopped, and with a Merkle proof of its `Decision` events from that hold on.
-The source applies each decision that has the hold's number and transfer. Once none is left, it refunds
-the rest. Both directions use this one rule, and no snapshot, head or checkpoint changes its format.
+At protocol version 3 the source asks about its next holds by `(bank, id)`. The destination answers with a
+certified head that shows the channel as stopped, with the ids that its index lacks, and with a Merkle proof
+of its `Decision` events on the next ones. The source applies each decision on the same transfer, refunds
+each absent one, and skips a hold that no evidence decides. Both directions use this one rule.
 
-`crates/geo/tests/models/closure.rs` explores two transfers, and up to three concurrent chains of either
-region: 1.1 million states, of which the default test takes those with two chains. Without any one of these guards it finds a counterexample:
+A skipped hold never ends, so all other holds still end in order. The state keeps the skipped ranges, and
+statuses, statements, bank reports and the auditor's replay consult them. A head's `resolved_count` stays at
+the first open hold, so no head or checkpoint changes its format. A proof of a later hold can therefore omit
+its ending unnoticed, which `verify-proof` says.
+
+One replica signs the absence of an id, from the index that also prevents double payments. A certified proof
+would be every decision since the backup. The first version inferred absence from the final head's count,
+which fails once a source has reused a number. The outcome stream was rejected for the same reason.
+
+`crates/geo/tests/models/closure.rs` explores two transfers, forks of either or both regions, and the checkpoints
+of each majority. The default test takes 456,000 states, and the ignored one adds a third chain, or forks of
+both regions at once. Without any one of these guards it finds a counterexample:
 
 | Guard | Without it |
 |---|---|
 | The head has the stop | A queued delivery credits a refunded hold |
 | No delivery executes after a region's alarm about itself, which version 2 allowed | The same |
 | Only the chain on which local writes were resumed answers | One fork causes the refund, and the operator keeps another with the credit |
-| A decision must name the same transfer | A rolled-back source reuses a number, releases an unpaid hold, and refunds the resend of the paid one |
-| No refund below the `decided_count` of a recorded head | A checkpoint proves the credit of a refunded transfer |
+| Any other destination answers once a checkpoint has its stop | An old copy of it causes the refund of a credited hold. A stopped source raises no alarm |
+| A decision must name the same transfer | A rolled-back source reuses a number, and releases an unpaid hold |
+| Absence is looked up by id | It refunds the resend of a paid one |
+| No refund below the `decided_count` of a recorded head | The source refunds what it knows as credited |
+| Nor below that of any checkpoint since the hold | A higher head of the restored chain has replaced the deciding one in the latest checkpoint |
+| A stopped source searches its checkpoints too | It and the destination alone committed the credit, and the destination lost it unnoticed |
+| An honest source waits for a checkpoint with all other regions' stops | A checkpoint that it lacks proves the credit |
+| A stopped source refunds nothing by the answer of a stopped destination | The same |
 
-The model also fails if the operator selects two forks. Nothing can prevent that: the second may be cut off
-from all who know of the first. The selection is signed by one current replica, like a rollback's admission.
+An independent test found two refunds of credited holds in the first version, whose model had no checkpoints: the
+replaced head, and a destination that had just been restored. The model now finds both. It also found two more,
+which gateways reproduce: a stopped source skipped the search
+(`stopped_source_refunds_no_hold_that_its_own_checkpoint_shows_as_credited`), and the destination relied on knowing
+of its restore (`old_copy_of_the_destination_that_knows_of_no_restore_causes_no_refund`).
 
-The outcome stream was rejected as evidence. It has only numbers, and after the usual restore the
-destination has consumed more parcels than the source can prove anything about.
+The second is also how removed hosts on old disks could have ended holds. Their signature counts only at a source
+that lacks their removal, as after its rollback, and now they also need a checkpoint with the third region.
 
-An honest source also waits until all other regions have stopped the destination. It then has their last
-heads of it, and checkpoints can omit it, as they must once `resolved` exceeds its checkpointed `decided`.
-
-The first version read only the highest known heads. An independent test replaced the deciding one with a
-higher head of the restored chain, and got a refund of a hold whose credit a checkpoint proved. A refund now
-waits for a checkpoint that shows the other regions' stops, and for a search of every checkpoint since the
-hold (`hold_that_an_earlier_checkpoint_shows_as_credited_is_not_refunded`). It also got a refund of a credited hold
-from a destination that had just been restored, since a stopped source raises no alarm. Such a chain now
-answers only once a checkpoint covers it (`restored_destination_that_no_checkpoint_covers_causes_no_refund`),
-which may never happen if the other regions are all stopped. The model found neither case, and has neither guard.
+**Not in the model.** Without a majority of unstopped regions, as in a ledger of two, no checkpoint can follow. The
+destination then answers unless it knows of a restore that no checkpoint covers. The model also fails if the
+operator selects two forks. Nothing can prevent that: the second may be cut off from all who know of the first.
 
 ## Holds that no evidence decides
 
@@ -48,22 +60,27 @@ which may never happen if the other regions are all stopped. The model found nei
 |---|---|
 | No final head, or an `invalid_head` alarm | "Credited, and the outcome never arrived" and "never delivered" look the same to the source |
 | A recorded head decided the hold, in a block that is lost | A refund can contradict a certified credit. A release pays for a credit that no surviving account has |
+| The destination decided the id with other content | A refund makes one id both credited and refunded. A release pays what nobody received |
 | A transfer ended before the rollback lost one side | No hold is left. Repeating a lost debit can overdraw |
 
-## Holds that stay open although evidence exists
+`hold_whose_certified_credit_is_lost_ends` is expected to fail.
 
-- Those behind an undecidable hold. Heads and proofs count the resolved holds with one cursor.
-- Those of a rolled-back source from its first reused number on. It takes such holds only while it knows of
-  no loss. Ending them needs a proof of absence from all of the destination's later decisions.
-- Undecided holds between two regions that both lost history. The model does not cover two faulty regions.
+## Still open
 
-`zledger reconcile` lists all of them as `undecided_holds`. A credit that no recorded head covers is unknown
+Between two regions that both lost history, decided holds end, and the others stay open. The stopped source gets
+no later checkpoint, and any of those can prove a credit that the destination has lost. The third region has them,
+but they show only counts, and the source may have reused the numbers. It could still clear the holds above every
+count, with a proof that each checkpoint's tree of holds is a prefix of the source's. That is a protocol among three
+regions, and is not built. `undelivered_hold_between_two_rolled_back_regions_is_refunded` is expected to fail.
+
+`zledger reconcile` lists all open holds as `undecided_holds`. A credit that no surviving head covers is unknown
 to the source, so its event can outlive a refund, like any receipt of a lost block.
 
-**Tests.** `accepted_rollback::holds_of_the_stopped_channels_end_once_local_writes_resume` on real processes,
-`closure::*` on gateways, and `stopped_channel_ends_holds_only_as_a_final_head_allows`.
-`undelivered_hold_behind_an_undecidable_one_is_refunded` is expected to fail. The script that showed the
-bug never resumes local writes, so the first of these tests replaces it.
+**Tests.** In `accepted_rollback` on real processes: `holds_of_the_stopped_channels_end_once_local_writes_resume`,
+`holds_behind_lost_credits_are_refunded` and `holds_with_reused_sequence_numbers_end_by_their_ids`. Also `closure::*` on
+gateways, and `skipped_holds_stay_open_in_heads_reports_and_snapshots`. The script that showed the bug never resumes
+local writes, so the first of these tests replaces it.
 
-**Cost.** Decided holds end at up to 256 per round trip, and undecided ones at up to 32,768. After the first
-refund, the checkpoints' totals omit the stopped region.
+**Cost.** Decided holds end at up to 256 per round trip, and undecided ones at up to 2,048. Holds from a stopped
+region wait for a checkpoint. The outbox keeps all parcels from a skipped hold on. After the first refund, the
+checkpoints' totals omit the stopped region.

@@ -11,8 +11,14 @@ second can, and it never got the head.
 **Fix.** The third region sends it the head. It compares that with its own totals and raises `invalid_head`,
 which `status` and `reconcile` report. Release 0.2 ignores the message.
 
-**What stays.** The third region does not adopt that alarm, and its channels with the faulty one still stall.
-Adopting it unproven would let any region stop an honest one. A proof needs cumulative totals in every parcel.
+The third region must not adopt that alarm on trust, or any region could stop an honest one. It needs no proof for
+others, though. The accused region presents, over its own session, the head of the supplier on which its head depends.
+An honest region has checked each parcel against that head or an earlier one, and records an alarm before it records a
+later head with lower totals. So a head that contradicts its own dependency, and has not stopped the supplier, is
+wrong. The third region then raises `invalid_head` too, once the supplier's head shows its alarm.
 
-**Tests.** `alarms::wrong_total_that_only_a_third_region_receives_raises_an_alarm`.
-`third_region_adopts_the_alarm_about_a_wrong_total` is expected to fail.
+**Tests.** In `alarms`: `wrong_total_that_only_a_third_region_receives_raises_an_alarm`,
+`third_region_adopts_the_alarm_about_a_wrong_total` and `third_region_adopts_no_false_alarm_about_an_honest_total`.
+No real process was made to miscalculate.
+
+**Cost.** None. The alarm still has no evidence that an auditor can verify.

@@ -181,7 +181,9 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
         if is_decided and destination not in unavailable_regions:
             expected_regions.append(destination)
-        if first.sequence < outgoing.resolved_count:
+        # A stopped channel can end a hold behind one that stays open.
+        has_later_ending = outgoing.is_stopped and any(it.kind == "refund" for it in later)
+        if first.sequence < outgoing.resolved_count or has_later_ending:
             expected_regions.append(source)
     regions = [step["region"] for step in list_steps(proof)]
     if regions != expected_regions:

@@ -39,6 +39,10 @@ pub struct ProvenTransfer {
     /// Contains the credit account's region if the checkpoint covers its decision, and the server
     /// could not obtain the proof of it.
     pub unavailable_regions: Vec<api::RegionName>,
+    /// Whether the proof does not exclude a release or refund, although it has none: the channel
+    /// is stopped, and has ended holds behind an earlier one that stays open.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_omit_ending: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -139,7 +143,16 @@ fn describe_proof(
             &names,
             claimed_unavailable,
         )?,
+        may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
     })
+}
+
+fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
+    let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
+    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund)
+        && side.zip(lifecycle.sequence).is_some_and(|(side, sequence)| {
+            side.resolved_count < sequence.min(side.count_endings())
+        })
 }
 
 /// Uses the channel counters in `cut` to detect omitted steps, so that a final transfer cannot be

@@ -45,6 +45,8 @@ pub struct GatewayConfig {
 pub struct Gateway<S: GatewayStore> {
     genesis: Arc<Genesis>,
     region: RegionId,
+    /// See [`GatewayConfig::restore_height`].
+    restore_height: u64,
     store: S,
     view: Arc<RegionView>,
     /// This region's newest certified head, and the foreign heads that it depends on.
@@ -78,6 +80,7 @@ impl<S: GatewayStore> Gateway<S> {
             .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
         Ok(Self {
             region,
+            restore_height,
             cut: Cut::new(genesis.regions().len()),
             peers: peers.collect(),
             heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
@@ -178,8 +181,8 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::MemberSet(endorsed)) => {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
-            Ok(Message::DecisionQuery(transfer)) => self.closure.handle_query(from, transfer),
-            Ok(Message::FinalDecisions(answer)) => self.closure.handle_answer(from, answer),
+            Ok(Message::ClosureQuery(query)) => self.closure.handle_query(from, query),
+            Ok(Message::ClosureAnswer(answer)) => self.closure.handle_answer(from, answer),
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
@@ -196,7 +199,7 @@ impl<S: GatewayStore> Gateway<S> {
                 }
             }
             Ok(Message::KnownHead(certified)) if certified.head.region != self.region => {
-                self.heads.handle_disputed_head(&self.view, &certified);
+                self.heads.handle_disputed_head(&self.view, from, &certified);
             }
             Ok(Message::KnownHead(certified)) => {
                 if self.heads.verify_own_head(&certified) {
@@ -271,6 +274,12 @@ impl<S: GatewayStore> Gateway<S> {
             global.poll_output(now, cut, heads, router, outputs)?;
         }
         heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
+        let checkpointed_height = view.get_checkpointed_head().map_or(0, |head| head.height());
+        let may_have_lost_history =
+            self.rollback.has_lost_history() || checkpointed_height < self.restore_height;
+        heads.poll_overstatements(now, |peer| {
+            !may_have_lost_history && self.acceptance.is_accepted_by(peer)
+        });
         heads.poll_records(now, outputs);
         heads.alarms.poll_output(now, &router.signer, outputs);
         self.closure.poll_output(now, view, cut, store, &router.signer, outputs)?;

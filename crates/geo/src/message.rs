@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof,
-    ProtocolVersion, RegionId, ReplicaSignature, Stream, Transfer, Tree,
+    ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
 };
 
-use crate::closure::FinalDecisions;
+use crate::closure::{ClosureAnswer, ClosureQuery};
 use crate::members::MemberCursor;
 use crate::rollback::RollbackAdmission;
 
@@ -52,10 +52,10 @@ pub(crate) enum Message {
     KnownHead(Arc<CertifiedHead>),
     /// The admission of any region.
     RollbackAdmission(RollbackAdmission),
-    /// The sender's oldest open hold on a stopped channel.
-    DecisionQuery(Transfer),
+    /// A question about a stopped channel.
+    ClosureQuery(ClosureQuery),
     /// The answer to it.
-    FinalDecisions(Box<FinalDecisions>),
+    ClosureAnswer(Box<ClosureAnswer>),
 }
 
 impl Format for Message {
@@ -74,7 +74,7 @@ impl Format for Message {
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
-            Self::DecisionQuery(_) | Self::FinalDecisions(_) => ProtocolVersion::V3,
+            Self::ClosureQuery(_) | Self::ClosureAnswer(_) => ProtocolVersion::V3,
         }
     }
 }

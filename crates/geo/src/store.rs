@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use zledger_types::{
-    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, Stream, Transfer, Tree,
+    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
 };
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
@@ -32,9 +32,14 @@ pub trait GatewayStore: Clone {
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 
-    /// Proves the decision on the transfer with the key and source of `first`, against the header
-    /// tree of `height`. The proof continues with the adjacent decisions on that source's holds,
-    /// up to the size of a parcel. Returns `None` if that decision is not found.
-    fn prove_decisions(&self, first: &Transfer, height: u64)
-    -> io::Result<Option<EventRangeProof>>;
+    /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
+    /// The proof continues with the adjacent decisions on that source's holds, up to the size of a
+    /// parcel. Returns `None` only if no block up to `height` has that decision. A store that cannot
+    /// tell yet must give [`io::ErrorKind::WouldBlock`], which is not fatal.
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>>;
 }

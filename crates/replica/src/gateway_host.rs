@@ -16,7 +16,7 @@ use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Checkpoint, Cut, EventRangeProof, Hash, Head, Lane, Now, PrefixProof, ProtocolVersion,
-    RegionId, RegionView, Stream, Transfer, Tree,
+    RegionId, RegionView, RequestKey, Stream, Tree,
 };
 
 use crate::calls::CallMessage;
@@ -119,10 +119,11 @@ impl GatewayStore for HistoryStore {
 
     fn prove_decisions(
         &self,
-        first: &Transfer,
+        source: RegionId,
+        key: RequestKey,
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
-        HistoryReader::new(&self.0.history).prove_decisions(first, height)
+        HistoryReader::new(&self.0.history).prove_decisions(source, key, height)
     }
 }
 

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, ChannelView, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
-    OutgoingCursors, PeerView, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
+    ChannelSummary, ChannelView, ClosureState, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE,
+    OutcomeParcel, OutgoingCursors, PeerView, ProtocolVersion, Reason, Refusal, RegionId, Stream,
+    Transfer,
 };
 
 use crate::bank_counters::BankCounters;
@@ -30,11 +31,14 @@ pub(crate) struct Channel {
     outcome_tree: Frontier,
     open_holds: HoldParcel,
     open_outcomes: OutcomeParcel,
-    /// The index of the hold parcel that contains sequence number `view.resolved_count`.
+    /// The index of the hold parcel that contains the oldest open hold.
     resolving_index: u64,
     /// That parcel, once it is closed and has been read back.
     #[serde(skip)]
     resolving: Option<HoldParcel>,
+    /// A snapshot stores it separately, since the layout of earlier releases lacks it.
+    #[serde(skip)]
+    pub closure: ClosureState,
 }
 
 impl Channel {
@@ -51,6 +55,7 @@ impl Channel {
             open_outcomes: OutcomeParcel::default(),
             resolving_index: 0,
             resolving: None,
+            closure: ClosureState::default(),
         }
     }
 
@@ -58,6 +63,7 @@ impl Channel {
     pub fn has_consistent_counters(&self) -> bool {
         let open_count = self.view.sent_count.checked_sub(self.view.resolved_count);
         open_count.is_some_and(|count| self.banks.has_open_count(count))
+            && self.closure.skipped.iter().all(|it| !it.is_empty() && it.end < self.view.sent_count)
     }
 
     pub fn resolving_index(&self) -> u64 {
@@ -69,7 +75,9 @@ impl Channel {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
             closed_count: self.open_holds.first_sequence,
+            closed_parcel_count: self.hold_tree.size(),
             buffered_counts: self.banks.list_open_counts().collect(),
+            closure: self.closure.clone(),
         }
     }
 
@@ -79,6 +87,7 @@ impl Channel {
             destination: self.peer,
             counters: &self.banks,
             cursors: OutgoingCursors { sent_count, resolved_count },
+            closure: &self.closure,
             resolving_index: self.resolving_index,
             open_parcel: (self.hold_tree.size(), &self.open_holds),
         }
@@ -89,7 +98,7 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.view.sent_count,
-            resolved_count: self.view.resolved_count,
+            resolved_count: self.closure.get_resolved_prefix(self.view.resolved_count),
             decided_count: self.view.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.view.alarm.is_some(),
@@ -107,7 +116,8 @@ impl Channel {
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
-        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), self.view.resolved_count);
+        let resolved_count = self.closure.get_resolved_prefix(self.view.resolved_count);
+        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), resolved_count);
         self.view.oldest_held_time_ms.get_or_insert(time_ms);
         self.open_holds.push_hold(transfer, time_ms, version);
         if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
@@ -175,25 +185,57 @@ impl Channel {
         self.resolve_holds(parcel, books, outbox)
     }
 
-    /// Like [`Self::deliver_outcomes`], for a stopped channel whose destination has decided
-    /// `final_count` holds. `parcel` has only decided holds, or refunds only undecided ones.
+    /// Like [`Self::deliver_outcomes`], for a stopped channel, after `skipped_count` holds that stay
+    /// open. With a `final_count` of the destination's decisions, `parcel` has only holds below
+    /// it, or refunds only later ones as undecided.
     pub fn deliver_final_outcomes(
         &mut self,
-        parcel: &OutcomeParcel,
-        final_count: u64,
+        (parcel, skipped_count): (&OutcomeParcel, u64),
+        final_count: Option<u64>,
         books: &mut Books,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let is_next = parcel.first_sequence == self.view.resolved_count
+        let cursor = self.closure.get_cursor(self.view.resolved_count);
+        let is_next = Some(parcel.first_sequence) == cursor.checked_add(skipped_count)
             && parcel.get_end() <= self.open_holds.first_sequence
             && parcel.is_valid()
-            && match parcel.first_sequence < final_count {
-                true => parcel.get_end() <= final_count,
+            && final_count.is_none_or(|count| match parcel.first_sequence < count {
+                true => parcel.get_end() <= count,
                 false => {
                     *parcel == OutcomeParcel::refuse_undecided(parcel.first_sequence, parcel.count)
                 }
-            };
-        if is_next { self.resolve_holds(parcel, books, outbox) } else { Ok(CommandResult::Ignored) }
+            });
+        if !is_next {
+            return Ok(CommandResult::Ignored);
+        }
+        self.closure.skipped.extend((skipped_count > 0).then_some(cursor..parcel.first_sequence));
+        match self.closure.skipped.is_empty() {
+            true => self.resolve_holds(parcel, books, outbox),
+            false => self.resolve_later_holds(parcel, books, outbox),
+        }
+    }
+
+    /// Ends holds behind the oldest open one, whose parcel and time stay those of the channel.
+    fn resolve_later_holds(
+        &mut self,
+        parcel: &OutcomeParcel,
+        books: &mut Books,
+        outbox: &impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let sequences = parcel.first_sequence..parcel.get_end();
+        let indexes = self.resolving_index..self.hold_tree.size();
+        let read_parcel = |index| outbox.read_parcel(self.peer, Stream::Holds, index);
+        let holds = HoldParcel::read_holds(sequences.clone(), indexes, read_parcel)?;
+        let mut refunded = Vec::new();
+        for (sequence, transfer) in sequences.zip(&holds) {
+            let payer = books.accounts.find(transfer.debit_account).expect("a hold has an account");
+            let reason = parcel.find_refusal(sequence);
+            books.resolve(payer, transfer, reason.is_some());
+            record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
+        }
+        self.view.resolved_count += u64::from(parcel.count);
+        self.view.refunded_count += refunded.len() as u64;
+        Ok(CommandResult::Resolved(refunded))
     }
 
     fn resolve_holds(
@@ -215,20 +257,10 @@ impl Channel {
             }
             let transfer = &holds.transfers[index];
             let refusal = parcel.refusals.get(refunded.len()).filter(|it| it.offset == offset);
-            let is_refund = refusal.is_some();
-            self.banks.record_resolution(transfer, refusal.map(|refusal| refusal.reason));
-            books.resolve(
-                payers.next().flatten().expect("a hold has an account"),
-                transfer,
-                is_refund,
-            );
-            let flows = self.flows.entry(transfer.currency).or_default();
-            if is_refund {
-                flows.refunded.record(transfer.amount);
-                refunded.push(transfer.clone());
-            } else {
-                flows.released.record(transfer.amount);
-            }
+            let reason = refusal.map(|refusal| refusal.reason);
+            let payer = payers.next().flatten().expect("a hold has an account");
+            books.resolve(payer, transfer, reason.is_some());
+            record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
             self.view.resolved_count += 1;
             if index + 1 == holds.transfers.len() {
                 (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
@@ -303,5 +335,23 @@ impl Channel {
             Stream::Outcomes => self.outcome_tree.push(leaf),
         }
         outbox.append_parcel(self.peer, stream, parcel, leaf)
+    }
+}
+
+/// Counts the release of `transfer`, or its refund for `reason`, which it also adds to `refunded`.
+#[inline]
+fn record_ending(
+    (banks, flows): (&mut BankCounters, &mut BTreeMap<Currency, Flows>),
+    transfer: &Transfer,
+    reason: Option<Reason>,
+    refunded: &mut Vec<Transfer>,
+) {
+    banks.record_resolution(transfer, reason);
+    let flows = flows.entry(transfer.currency).or_default();
+    if reason.is_some() {
+        flows.refunded.record(transfer.amount);
+        refunded.push(transfer.clone());
+    } else {
+        flows.released.record(transfer.amount);
     }
 }

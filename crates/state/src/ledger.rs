@@ -248,12 +248,12 @@ impl Ledger {
             {
                 None
             }
-            Command::DeliverFinalOutcomes(certified, parcel) => {
-                let peer = certified.head.region;
-                let final_count = certified.head.find_final_count(relations.region);
-                let final_count = final_count.filter(|_| relations.is_channel_final(peer));
-                (relations.get_channel(peer).zip(final_count)).map(|(channel, count)| {
-                    channel.deliver_final_outcomes(parcel, count, books, outbox)
+            Command::DeliverFinalOutcomes(certified, parcel, skipped_count) => {
+                // A region that lost history may have given the numbers to other transfers before.
+                let has_unique_numbers = !relations.has_alarm(relations.region);
+                relations.get_final_channel(&certified.head).map(|(channel, count)| {
+                    let count = has_unique_numbers.then_some(count);
+                    channel.deliver_final_outcomes((parcel, *skipped_count), count, books, outbox)
                 })
             }
             Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer)).map(|channel| {

@@ -7,7 +7,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Membership, ProtocolVersion, RegionId,
+    Head, Membership, ProtocolVersion, RegionId,
 };
 
 use crate::channel::Channel;
@@ -48,11 +48,20 @@ impl Relations {
     /// Returns whether only a final head can end the holds for `peer`, and none of its holds is
     /// decided any more. Before version 3, deliveries continue after an alarm about this region.
     pub fn is_channel_final(&self, peer: RegionId) -> bool {
-        let has_alarm = |region: RegionId| {
-            self.channels.get(region.index()).is_some_and(|it| it.view.alarm.is_some())
-        };
         self.administration.protocol_version >= ProtocolVersion::V3
-            && (has_alarm(peer) || has_alarm(self.region))
+            && (self.has_alarm(peer) || self.has_alarm(self.region))
+    }
+
+    pub fn has_alarm(&self, region: RegionId) -> bool {
+        self.channels.get(region.index()).is_some_and(|it| it.view.alarm.is_some())
+    }
+
+    /// Returns the channel with the region of `head`, and how many of its holds that has decided,
+    /// if both regions have stopped the channel.
+    pub fn get_final_channel(&mut self, head: &Head) -> Option<(&mut Channel, u64)> {
+        let count =
+            head.find_final_count(self.region).filter(|_| self.is_channel_final(head.region));
+        self.get_channel(head.region).zip(count)
     }
 
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
@@ -84,7 +93,9 @@ impl Relations {
             Control::RecordMemberSet(endorsed) => {
                 Arc::make_mut(&mut self.membership).record_set(endorsed)?
             }
-            Control::RecordFinalHead(_) => return None,
+            Control::RecordFinalHead(certified) => {
+                self.get_final_channel(&certified.head)?.0.closure.has_peer_closed = true;
+            }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());

@@ -95,7 +95,10 @@ fn visit_command_events<'a>(
         (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
             visit_resolutions(*peer, parcel, refunded, visit);
         }
-        (Command::DeliverFinalOutcomes(certified, parcel), CommandResult::Resolved(refunded)) => {
+        (
+            Command::DeliverFinalOutcomes(certified, parcel, _),
+            CommandResult::Resolved(refunded),
+        ) => {
             visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
             visit_resolutions(certified.head.region, parcel, refunded, visit);
         }

@@ -45,8 +45,9 @@ pub enum Command {
     /// Changes state other than balances.
     Control(Control),
     /// Releases or refunds the next holds of a stopped channel, by the destination's
-    /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream.
-    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeParcel),
+    /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream. It follows
+    /// the given number of holds, which stay open for good.
+    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeParcel, u64),
 }
 
 impl Command {
@@ -64,7 +65,7 @@ impl Command {
     pub fn get_weight(&self) -> usize {
         match self {
             Self::DeliverHolds(_, parcel) => parcel.transfers.len(),
-            Self::DeliverOutcomes(_, parcel) | Self::DeliverFinalOutcomes(_, parcel) => {
+            Self::DeliverOutcomes(_, parcel) | Self::DeliverFinalOutcomes(_, parcel, _) => {
                 parcel.count as usize
             }
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
@@ -111,7 +112,8 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
-    /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it is ignored.
+    /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it sets
+    /// [`ClosureState::has_peer_closed`](crate::ClosureState::has_peer_closed).
     RecordFinalHead(Arc<CertifiedHead>),
 }
 

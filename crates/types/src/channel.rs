@@ -8,6 +8,7 @@
 mod layout;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,30 @@ impl HoldParcel {
         let count = self.time_changes.partition_point(|it| usize::from(it.index) <= index);
         let offset_ms = self.time_changes[..count].last().map_or(0, |it| it.offset_ms);
         self.time_ms.saturating_add_signed(offset_ms)
+    }
+
+    /// Returns the holds with `sequences`, which the parcels at `indexes` must contain.
+    pub fn read_holds<B: AsRef<[u8]>>(
+        sequences: Range<u64>,
+        mut indexes: Range<u64>,
+        read_parcel: impl Fn(u64) -> io::Result<B>,
+    ) -> io::Result<Vec<Transfer>> {
+        let read = |index| io::Result::Ok(Self::decode(read_parcel(index)?.as_ref())?);
+        while indexes.start + 1 < indexes.end {
+            let middle = indexes.start.midpoint(indexes.end);
+            match read(middle)?.first_sequence <= sequences.start {
+                true => indexes.start = middle,
+                false => indexes.end = middle,
+            }
+        }
+        let (mut holds, mut index) = (Vec::new(), indexes.start);
+        while sequences.start + (holds.len() as u64) < sequences.end {
+            let parcel = read(index)?;
+            let numbered = (parcel.first_sequence..).zip(parcel.transfers);
+            holds.extend(numbered.filter(|it| sequences.contains(&it.0)).map(|it| it.1));
+            index += 1;
+        }
+        Ok(holds)
     }
 
     /// Returns whether the parcel has a valid size, time changes that are ordered and in range, and
@@ -208,7 +233,7 @@ pub struct ChannelSummary {
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those before the first that is neither released nor refunded.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -233,6 +258,13 @@ impl ChannelSummary {
             Stream::Holds => self.sent_count,
             Stream::Outcomes => self.decided_count,
         }
+    }
+
+    /// Returns the number of releases and refunds. It exceeds `resolved_count` only if a stopped
+    /// channel has [skipped](crate::ClosureState::skipped) holds.
+    pub fn count_endings(&self) -> u64 {
+        let counts = self.flows.values().flat_map(|it| [it.released.count, it.refunded.count]);
+        counts.fold(0, u64::saturating_add)
     }
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.

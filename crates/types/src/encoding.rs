@@ -51,6 +51,7 @@ pub enum Tag {
     CheckpointPage = 39,
     ReplayState = 40,
     FinalHead = 42,
+    ClosureSnapshot = 47,
     MemberSet = 70,
     EndorsedMemberSet = 71,
     Applicant = 72,

@@ -1,13 +1,14 @@
 //! The part of a region's replicated state that concerns other regions.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkMode, LinkState, Membership, RegionId,
+    Head, LinkMode, LinkState, Membership, RegionId,
 };
 
 /// A copy of the cross-region state after one block.
@@ -43,6 +44,25 @@ impl RegionView {
         let heads = cuts.flat_map(Cut::iter).filter(|it| it.head.region != self.membership.region);
         heads.for_each(|certified| known.raise_head(certified));
         known
+    }
+
+    /// Returns this region's head in its latest checkpoint.
+    pub fn get_checkpointed_head(&self) -> Option<&Head> {
+        self.global.latest_checkpoint.as_ref()?.cut.get_head(self.membership.region)
+    }
+
+    /// Returns whether the hold `sequence` for `destination` was released or refunded.
+    pub fn is_resolved(&self, destination: RegionId, sequence: u64) -> bool {
+        let resolved_count = self.peers[destination.index()].resolved_count;
+        self.channels[destination.index()].closure.is_resolved(sequence, resolved_count)
+    }
+
+    /// Returns whether `source` is known to have refunded its hold `sequence`, which this region
+    /// has refused.
+    pub fn is_refusal_refunded(&self, source: RegionId, sequence: u64) -> bool {
+        let side = self.foreign_heads.get_channel(source, self.membership.region);
+        side.is_some_and(|side| sequence < side.resolved_count)
+            || self.channels[source.index()].closure.has_peer_closed
     }
 
     /// Returns whether any link is replaying the backlog of an outage.
@@ -93,8 +113,44 @@ pub struct ChannelView {
     pub resolving_index: u64,
     /// The number of holds in closed parcels.
     pub closed_count: u64,
+    /// The number of those parcels.
+    pub closed_parcel_count: u64,
     /// The number of unresolved holds of each bank that has any.
     pub buffered_counts: Vec<(BankId, u64)>,
+    /// The default until an alarm stops the channels.
+    pub closure: ClosureState,
+}
+
+/// What the closure of the stopped channels with one other region has recorded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosureState {
+    /// The sequence numbers of the holds that stay open for good, although a later one has ended.
+    /// The ranges are increasing and not empty. All other holds end in order.
+    pub skipped: Vec<Range<u64>>,
+    /// Whether the peer has stated that it holds no transfer that this region has refused.
+    pub has_peer_closed: bool,
+}
+
+impl ClosureState {
+    /// Returns the sequence number after the last of the channel's `resolved_count` ended holds.
+    pub fn get_cursor(&self, resolved_count: u64) -> u64 {
+        resolved_count + self.skipped.iter().map(|it| it.end - it.start).sum::<u64>()
+    }
+
+    /// Returns the number of holds before the first open one.
+    pub fn get_resolved_prefix(&self, resolved_count: u64) -> u64 {
+        self.skipped.first().map_or(resolved_count, |it| it.start)
+    }
+
+    /// Returns whether the hold `sequence` is among the channel's `resolved_count` ended holds.
+    pub fn is_resolved(&self, sequence: u64, resolved_count: u64) -> bool {
+        sequence < self.get_cursor(resolved_count) && !self.is_skipped(sequence)
+    }
+
+    /// Returns whether [`Self::skipped`] has the hold `sequence`.
+    pub fn is_skipped(&self, sequence: u64) -> bool {
+        self.skipped.iter().any(|it| it.contains(&sequence))
+    }
 }
 
 impl ChannelView {

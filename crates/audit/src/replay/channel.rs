@@ -18,6 +18,8 @@ use super::{Fault, require_rule};
 pub struct Channel {
     pub sent_count: u64,
     pub resolved_count: u64,
+    /// The number of holds that stay open before an ended one, and the first of them.
+    skipped: Option<(u64, u64)>,
     pub decided_count: u64,
     pub is_stopped: bool,
     /// While the link is autonomous, the number of holds that it may send.
@@ -31,7 +33,7 @@ pub struct Channel {
     outcome_tree: Frontier,
     open_holds: HoldParcel,
     open_decisions: Vec<(Transfer, Option<Reason>)>,
-    /// The rest of the parcel that contains the oldest open hold.
+    /// The rest of the parcel that contains the hold at the cursor.
     oldest_holds: VecDeque<Transfer>,
     /// The offset of the next parcel in the file of holds.
     hold_offset: u64,
@@ -95,25 +97,28 @@ impl Channel {
         Ok(())
     }
 
-    /// Releases the oldest open hold, or refunds it for `refusal`, and returns its transfer.
+    /// Releases the next hold, or refunds it for `refusal`, and returns its transfer. A final head
+    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
     pub fn end_hold(
         &mut self,
         sequence: u64,
         refusal: Option<Reason>,
+        has_unique_numbers: bool,
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
+        while self.final_count.is_some() && self.get_cursor() < sequence {
+            self.take_hold(sequence, spill)?;
+            self.skipped.get_or_insert((0, self.resolved_count)).0 += 1;
+        }
         let is_covered =
             self.final_count.is_some() || self.is_anchored(sequence, self.anchor.decided_count);
-        check_delivery("ending", sequence, self.resolved_count, is_covered)?;
+        check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
         let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
-        require_rule(is_undecided == (refusal == Some(Reason::ChannelStopped)), || {
+        let is_consistent = is_undecided == (refusal == Some(Reason::ChannelStopped));
+        require_rule(is_consistent || !has_unique_numbers, || {
             format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
         })?;
-        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
-            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
-        }
-        let transfer = (self.oldest_holds.pop_front())
-            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))?;
+        let transfer = self.take_hold(sequence, spill)?;
         let flows = self.flows.entry(transfer.currency).or_default();
         refusal.map_or(&mut flows.released, |_| &mut flows.refunded).record(transfer.amount);
         if let Some(reason) = refusal {
@@ -142,11 +147,24 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.sent_count,
-            resolved_count: self.resolved_count,
+            resolved_count: self.skipped.map_or(self.resolved_count, |(_, first)| first),
             decided_count: self.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.is_stopped,
         }
+    }
+
+    fn get_cursor(&self) -> u64 {
+        self.resolved_count + self.skipped.map_or(0, |(count, _)| count)
+    }
+
+    /// Returns the hold at the cursor, for the ending of the hold `sequence`.
+    fn take_hold(&mut self, sequence: u64, spill: &mut ChannelSpill) -> Result<Transfer, Fault> {
+        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
+            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
+        }
+        (self.oldest_holds.pop_front())
+            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))
     }
 
     fn is_anchored(&self, sequence: u64, anchor_count: u64) -> bool {

@@ -256,8 +256,10 @@ impl Machine {
         require_rule(has_final_head || !self.is_channel_final(peer), || {
             "the channel is stopped, and the block has no final head".into()
         })?;
+        let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
+        let spill = &mut spill.channels[peer];
         let transfer =
-            self.channels[peer].end_hold(sequence, refusal, &mut spill.channels[peer])?;
+            self.channels[peer].end_hold(sequence, refusal, has_unique_numbers, spill)?;
         self.accounts.end_hold(&transfer, refusal.is_some());
         Ok(transfer)
     }

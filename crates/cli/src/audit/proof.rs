@@ -65,6 +65,9 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     for region in &proven.unavailable_regions {
         write_row("omitted", format!("the decision in {region}, which was unreachable"))?;
     }
+    if proven.may_omit_ending {
+        write_row("unproven", "that no release or refund followed on the stopped channel".into())?;
+    }
     write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
     write_row("root", proven.root.to_string())?;
     write_row("ledger", proven.ledger.to_string())

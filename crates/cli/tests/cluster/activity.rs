@@ -29,7 +29,7 @@ async fn read_feed(client: &Client, region: &str, mut query: FeedQuery) -> Vec<F
 }
 
 /// Joins all pages into one.
-async fn read_statement(
+pub async fn read_statement(
     client: &Client,
     account: &str,
     mut query: StatementQuery,

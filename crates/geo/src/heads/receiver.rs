@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
+    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
 };
 
 use super::alarms::Alarms;
@@ -22,8 +22,8 @@ const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
 const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
 /// The interval between comparisons of unproven heads with this region's checkpoints.
 const FORK_CHECK_INTERVAL_MS: u64 = 1000;
-/// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
-/// the peer's alarm before it raises its own.
+/// A region that was rolled back finds an honest peer's totals wrong too. One that has no sign of
+/// that, as after a memory snapshot, waits this long for the peer's alarm before it raises its own.
 const OVERSTATEMENT_DELAY_MS: u64 = 3000;
 /// The interval at which an unverified session's peer is sent its own highest head.
 const KNOWN_HEAD_INTERVAL_MS: u64 = 1000;
@@ -50,10 +50,17 @@ struct Origin {
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
-    /// A head that consumed more money than this region supplied, and when its alarm is due.
-    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
+    overstated: Option<Overstatement>,
     /// A third region's head that consumed more money than this origin supplied, until it is sent.
     disputed: Option<Arc<CertifiedHead>>,
+}
+
+/// A head that consumed more money than this region supplied.
+struct Overstatement {
+    certified: Arc<CertifiedHead>,
+    /// The region that sent it.
+    sender: RegionId,
+    alarm_due_ms: Option<u64>,
 }
 
 /// The progress of the verification of the current session.
@@ -141,9 +148,14 @@ impl HeadReceiver {
     }
 
     /// Checks the totals of a head that a peer took from [`Self::take_disputed_head`].
-    pub fn handle_disputed_head(&mut self, view: &RegionView, certified: &Arc<CertifiedHead>) {
+    pub fn handle_disputed_head(
+        &mut self,
+        view: &RegionView,
+        from: RegionId,
+        certified: &Arc<CertifiedHead>,
+    ) {
         if self.admit_head(certified) && !self.alarms.is_stopped(certified.head.region) {
-            self.check_closure(view, certified, &view.foreign_heads);
+            self.check_closure(view, from, certified, &view.foreign_heads);
         }
     }
 
@@ -294,14 +306,23 @@ impl HeadReceiver {
         Ok(())
     }
 
-    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
-    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
-            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
-            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
+    /// Raises the alarms about overstated totals that are due. This region's own totals are the
+    /// reference, so its chain must be one that the head's sender `has_confirmed`.
+    pub fn poll_overstatements(&mut self, now: Now, has_confirmed: impl Fn(RegionId) -> bool) {
+        for overstatement in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+            let Overstatement { certified, sender, alarm_due_ms } = overstatement;
+            let due_ms = *alarm_due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
+            if now.monotonic_ms() >= due_ms
+                && has_confirmed(*sender)
+                && !self.alarms.is_stopped(certified.head.region)
+            {
                 self.alarms.raise_invalid_head(certified.clone());
             }
         }
+    }
+
+    /// Proposes the heads whose record interval has passed.
+    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
         for region in (0..self.origins.len() as u8).map(RegionId) {
             if !self.alarms.is_stopped(region)
                 && let Some(latest) = self.origins[region.index()].get_due_head(now)
@@ -323,6 +344,8 @@ impl HeadReceiver {
         let origin = &mut self.origins[index];
         origin.anchor = Some(head.clone());
         origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
+        // `adopt_total_alarm` at the peers relies on this order.
+        self.alarms.propose_alarms(outputs);
         outputs.propose_control(Control::RecordHeads { head, dependencies });
     }
 
@@ -374,11 +397,32 @@ impl HeadReceiver {
                 return false;
             }
         }
-        let is_closed = self.check_closure(view, dependent, &cut);
+        let is_closed = self.check_closure(view, head.region, dependent, &cut);
         if is_closed {
             self.origins[head.region.index()].dependencies = cut;
+        } else {
+            dependencies.iter().for_each(|it| self.adopt_total_alarm(dependent, &it.head, &cut));
         }
         is_closed
+    }
+
+    /// Stops the region of `certified` if that consumed more money than `dependency` supplied, and
+    /// the supplier has stopped it. The supplier's word alone would let it stop an honest region.
+    ///
+    /// `dependency` is the head that the consumer itself presented. An honest one checks each parcel
+    /// against such a head, and records an alarm before any later head with lower totals.
+    fn adopt_total_alarm(&mut self, certified: &Arc<CertifiedHead>, dependency: &Head, cut: &Cut) {
+        let (consumer, supplier) = (certified.head.region, dependency.region);
+        if self.alarms.is_stopped(supplier) {
+            return;
+        }
+        let side = &certified.head.channels[supplier.index()];
+        if !side.is_stopped
+            && !are_flows_supplied(&side.flows, &dependency.channels[consumer.index()].flows)
+            && cut.get_channel(supplier, consumer).is_some_and(|it| it.is_stopped)
+        {
+            self.alarms.raise_invalid_head(certified.clone());
+        }
     }
 
     /// Returns whether `cut` and `view` include every hold and outcome that `certified` consumed,
@@ -386,6 +430,7 @@ impl HeadReceiver {
     fn check_closure(
         &mut self,
         view: &RegionView,
+        sender: RegionId,
         certified: &Arc<CertifiedHead>,
         cut: &Cut,
     ) -> bool {
@@ -404,7 +449,11 @@ impl HeadReceiver {
             let has_amounts = are_flows_supplied(&side.flows, flows);
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
-                self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
+                self.origins[index].overstated.get_or_insert_with(|| Overstatement {
+                    certified: certified.clone(),
+                    sender,
+                    alarm_due_ms: None,
+                });
             } else if has_counts && !has_amounts && !self.alarms.is_stopped(region) {
                 self.origins[region.index()].disputed = Some(certified.clone());
             }

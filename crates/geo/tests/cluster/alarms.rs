@@ -395,10 +395,36 @@ fn wrong_total_that_only_a_third_region_receives_raises_an_alarm() {
 }
 
 #[test]
-#[should_panic(expected = "the stalled region has no alarm")]
 fn third_region_adopts_the_alarm_about_a_wrong_total() {
     let kind = get_alarm_kind(&overstate_to_third_region(), 1);
-    assert!(kind.is_some(), "the stalled region has no alarm");
+    assert_eq!(kind, Some(AlarmKind::InvalidHead), "the stalled region has no alarm");
+}
+
+/// The faulty region understates what it has sent to region 0, and claims to have stopped that.
+/// Region 1 then has heads of the two that contradict each other.
+#[test]
+fn third_region_adopts_no_false_alarm_about_an_honest_total() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(1);
+    cluster.submit_transfer(FAULTY, 0);
+    cluster.drain_and_check(5000);
+    cluster.network.cut_links(|_, _| true);
+    [1, FAULTY].into_iter().for_each(|region| cluster.exclude_region(region));
+    cluster.regions[FAULTY].head_edit = |head| {
+        head.channels[0].is_stopped = true;
+        head.totals.values_mut().for_each(|totals| totals.available += 1);
+        for flows in head.channels[0].flows.values_mut() {
+            flows.sent.amount -= 1;
+            flows.released.amount -= 1;
+        }
+    };
+    cluster.run_for(4000);
+    cluster.network.isolate_region(0);
+    cluster.run_for(5000);
+    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    cluster.run_for(15_000);
+    assert!(cluster.regions[1].view.peers[0].alarm.is_none());
+    assert!(get_alarm_kind(&cluster, 1).is_some());
 }
 
 #[test]

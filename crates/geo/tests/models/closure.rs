@@ -1,8 +1,9 @@
-//! The closure of one direction of a channel, one of whose regions forks.
+//! The closure of one direction of a channel, either or both of whose regions fork.
 //!
 //! A fork copies a chain, and both copies may continue at any time. That includes every rollback,
-//! and every return to an earlier disk. A source's forks give sequence numbers to the transfers in
-//! any order. Alarms arrive at each chain separately, and a final head may be delayed for any time.
+//! every return to an earlier disk, and removed hosts that start again. A source's forks give
+//! sequence numbers to the transfers in any order. Alarms arrive at each chain separately, and an
+//! answer may be delayed for any time. A third region, the *witness*, never forks.
 
 use stateright::{Model, Property};
 
@@ -10,7 +11,9 @@ use crate::{assert_counterexample, assert_properties};
 
 const NEVER_BOTH: &str = "the closure refunds no transfer that the surviving chain credited";
 const NEVER_NEITHER: &str = "the closure releases only transfers that the surviving chain credited";
-const CREDIT_STANDS: &str = "no transfer that a recorded head credited is refunded as undecided";
+const CREDIT_STANDS: &str = "no surviving checkpoint credits a transfer refunded as undecided";
+const RECORD_STANDS: &str = "an honest source refunds no transfer that its recorded head credits";
+const SKIP_IS_NEEDED: &str = "with one faulty region, only a lost decision leaves a hold open";
 const TRANSFER_COUNT: u8 = 2;
 
 /// The rules, or a weakening of them that the checker must refute.
@@ -25,10 +28,28 @@ enum Variant {
     NoSelection,
     /// The operator selects two forks.
     SecondSelection,
+    /// A destination without an alarm about itself answers before a checkpoint has its final head.
+    NoCoverageCheck,
     /// A decision applies to whichever hold has its sequence number.
     NoTransferCheck,
+    /// A hold counts as undecided if its number is at or above the final head's count.
+    NoKeyLookup,
     /// The source ignores the heads that it recorded before the alarm.
     NoRecordedCheck,
+    /// The source reads only its latest checkpoint.
+    NoCheckpointSearch,
+    /// The source reads its checkpoints only if it has an alarm about the destination.
+    NoSearchAtStoppedSource,
+    /// The source does not wait for a checkpoint that shows the witness's alarm.
+    NoWitnessWait,
+    /// A stopped source refunds by the answer of a stopped destination.
+    NoDoubleLossCheck,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Side {
+    Source,
+    Destination,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +61,27 @@ enum Ending {
     Released,
     Refused,
     Undecided,
+    /// The hold stays open, and later ones can end.
+    Skipped,
+}
+
+/// A transfer's id, and whether it was credited.
+type Decision = (u8, bool);
+
+/// What some heads of the destination have decided. The rules read only `max_count`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Heads {
+    is_credited: [bool; TRANSFER_COUNT as usize],
+    max_count: usize,
+}
+
+impl Heads {
+    fn add_head(&mut self, decisions: &[Decision]) {
+        for &(id, is_credited) in decisions {
+            self.is_credited[usize::from(id)] |= is_credited;
+        }
+        self.max_count = self.max_count.max(decisions.len());
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,98 +89,174 @@ struct Source {
     /// Transfer ids, by sequence number.
     holds: Vec<u8>,
     endings: Vec<Ending>,
-    /// The decisions under the recorded head that has the most. The rules read only their number.
-    recorded: Vec<(u8, bool)>,
-    is_stopped: bool,
+    recorded: Heads,
+    checkpointed: Heads,
+    has_witness_alarm: bool,
+    /// The subject of its alarm.
+    alarm: Option<Side>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Destination {
-    /// Each transfer's id and whether it was credited, by sequence number.
-    decisions: Vec<(u8, bool)>,
+    /// By sequence number.
+    decisions: Vec<Decision>,
     /// A hold that is proposed and not yet executed.
     queued: Option<u8>,
-    is_stopped: bool,
+    alarm: Option<Side>,
+    /// Whether the chain survives: by the operator's choice if the alarm is about itself, and
+    /// otherwise because a checkpoint has its final head.
     is_selected: bool,
     /// The `decided_count` of the head that it sent as final.
     final_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Witness {
+    /// Those of the destination's head in its latest checkpoint.
+    decisions: Vec<Decision>,
+    is_head_final: bool,
+    has_stopped_destination: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     sources: Vec<Source>,
     destinations: Vec<Destination>,
+    witness: Witness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Fork,
+    Fork(Side),
     Hold(u8),
     SendHold,
-    Decide { is_credited: bool },
+    Decide {
+        is_credited: bool,
+    },
     RecordHead,
     SendOutcome,
-    StopSource,
-    StopDestination,
+    /// The destination and the other region are a majority.
+    CheckpointWithWitness,
+    CheckpointWithSource,
+    /// The source gets the witness's checkpoints.
+    CatchUp,
+    /// A higher head of another fork replaces the one in the source's latest checkpoint.
+    ReplaceHead,
+    StopWitness,
+    StopSource(Side),
+    StopDestination(Side),
     Select,
-    SendFinalHead,
+    /// A chain answers although it is not selected.
+    SendEarlyAnswer,
     Close,
 }
 
 #[derive(Clone, Copy)]
 struct Closure {
     variant: Variant,
-    is_source_faulty: bool,
-    max_chain_count: usize,
+    /// Whether an alarm can name the source, and the destination.
+    is_faulty: [bool; 2],
+    /// The numbers of chains of the source and of the destination.
+    max_chain_counts: [usize; 2],
+    /// Without it, the model has no refusal, no queued delivery and no recorded head.
+    is_detailed: bool,
 }
 
 impl Closure {
-    /// Returns `None` if `step` is not enabled between these two chains.
+    fn is_faulty(&self, side: Side) -> bool {
+        self.is_faulty[side as usize]
+    }
+
+    /// Returns `None` if `step` is not enabled between these chains.
     fn apply_step(
         &self,
-        source: &mut Source,
-        destination: &mut Destination,
+        (source, destination, witness): (&mut Source, &mut Destination, &mut Witness),
         step: Step,
     ) -> Option<()> {
         let decisions = &mut destination.decisions;
-        // The consistency proofs of the two stream trees.
-        let is_connected = !source.is_stopped
-            && decisions.iter().enumerate().all(|(index, &(id, is_credited))| {
-                source.holds.get(index) == Some(&id)
-                    && source
-                        .endings
-                        .get(index)
-                        .is_none_or(|it| *it == Ending::Streamed { is_credited })
-            })
-            && source.endings.len() <= decisions.len();
+        // A session needs the consistency proofs of the stream trees, and of the dependencies.
+        let has_decided_holds = |decisions: &[Decision]| {
+            let ids = decisions.iter().map(|it| it.0);
+            ids.eq(source.holds.iter().copied().take(decisions.len()))
+        };
+        let outcomes = decisions.iter().map(|it| Ending::Streamed { is_credited: it.1 });
+        let is_connected = source.alarm.is_none()
+            && has_decided_holds(decisions)
+            && outcomes.take(source.endings.len()).eq(source.endings.iter().copied());
         match step {
-            Step::Fork => None,
+            Step::Fork(_) => None,
             Step::Hold(id) => (!source.holds.contains(&id)).then(|| source.holds.push(id)),
             Step::SendHold => {
-                let id = *source.holds.get(decisions.len())?;
-                is_connected.then(|| destination.queued = Some(id))
+                let id = *source.holds.get(decisions.len()).filter(|_| is_connected)?;
+                match self.is_detailed {
+                    true => destination.queued = Some(id),
+                    false if destination.alarm.is_none() => decisions.push((id, true)),
+                    false => return None,
+                }
+                Some(())
             }
             Step::Decide { is_credited } => {
                 let id = destination.queued.take()?;
-                (!destination.is_stopped || self.variant == Variant::DeliveryAfterAlarm)
+                (destination.alarm.is_none() || self.variant == Variant::DeliveryAfterAlarm)
                     .then(|| decisions.push((id, is_credited)))
             }
             // Another region relays the head, so it can be of any fork.
-            Step::RecordHead => (!source.is_stopped && decisions.len() > source.recorded.len())
-                .then(|| source.recorded.clone_from(decisions)),
+            Step::RecordHead => {
+                (self.is_detailed && self.is_faulty(Side::Destination) && source.alarm.is_none())
+                    .then(|| source.recorded.add_head(decisions))
+            }
             Step::SendOutcome => {
                 let &(_, is_credited) = decisions.get(source.endings.len())?;
                 is_connected.then(|| source.endings.push(Ending::Streamed { is_credited }))
             }
-            Step::StopSource => (!source.is_stopped).then(|| source.is_stopped = true),
-            Step::StopDestination => {
-                (!destination.is_stopped).then(|| destination.is_stopped = true)
+            Step::CheckpointWithWitness => {
+                let is_final = destination.alarm == Some(Side::Source);
+                let is_extension = match witness.is_head_final {
+                    true => is_final && *decisions == witness.decisions,
+                    false => decisions.starts_with(&witness.decisions),
+                };
+                let is_stopped =
+                    witness.has_stopped_destination || destination.alarm == Some(Side::Destination);
+                (is_extension && !is_stopped).then(|| {
+                    witness.decisions.clone_from(decisions);
+                    (witness.is_head_final, destination.is_selected) = (is_final, is_final);
+                })
             }
-            Step::Select => destination.is_stopped.then(|| destination.is_selected = true),
-            Step::SendFinalHead => {
-                let is_final = destination.is_stopped || self.variant == Variant::NoFinalityCheck;
-                let is_selected = destination.is_selected || self.variant == Variant::NoSelection;
-                (is_final && is_selected).then(|| destination.final_count = Some(decisions.len()))
+            Step::CheckpointWithSource => (is_connected && destination.alarm.is_none())
+                .then(|| source.checkpointed.add_head(decisions)),
+            Step::CatchUp => (source.alarm != Some(Side::Source)
+                && has_decided_holds(&witness.decisions))
+            .then(|| {
+                source.checkpointed.add_head(&witness.decisions);
+                source.has_witness_alarm = witness.has_stopped_destination;
+            }),
+            // It changes nothing that a search of all checkpoints finds.
+            Step::ReplaceHead => (self.variant == Variant::NoCheckpointSearch).then(|| {
+                source.checkpointed.max_count = source.checkpointed.max_count.min(decisions.len());
+            }),
+            Step::StopWitness => {
+                self.is_faulty(Side::Destination).then(|| witness.has_stopped_destination = true)
+            }
+            Step::StopSource(subject) => {
+                (source.alarm.is_none() && self.is_faulty(subject)).then_some(())?;
+                source.alarm = Some(subject);
+                Some(())
+            }
+            Step::StopDestination(subject) => {
+                (destination.alarm.is_none() && self.is_faulty(subject)).then_some(())?;
+                destination.alarm = Some(subject);
+                Some(())
+            }
+            Step::Select => (destination.alarm == Some(Side::Destination))
+                .then(|| destination.is_selected = true),
+            Step::SendEarlyAnswer => {
+                let unchecked_variant = match destination.alarm {
+                    None => Variant::NoFinalityCheck,
+                    Some(Side::Source) => Variant::NoCoverageCheck,
+                    Some(Side::Destination) => Variant::NoSelection,
+                };
+                (self.variant == unchecked_variant)
+                    .then(|| destination.final_count = Some(decisions.len()))
             }
             Step::Close => {
                 self.derive_ending(source, destination).map(|it| source.endings.push(it))
@@ -147,15 +265,32 @@ impl Closure {
     }
 
     fn derive_ending(&self, source: &Source, destination: &Destination) -> Option<Ending> {
-        let sequence = source.endings.len();
-        let held_id = *source.holds.get(sequence).filter(|_| source.is_stopped)?;
-        if sequence < destination.final_count? {
-            let (id, is_credited) = destination.decisions[sequence];
-            let ending = if is_credited { Ending::Released } else { Ending::Refused };
-            return (id == held_id || self.variant == Variant::NoTransferCheck).then_some(ending);
+        let (sequence, is_source_stopped) = (source.endings.len(), source.alarm? == Side::Source);
+        let (held_id, final_count) = (*source.holds.get(sequence)?, destination.final_count?);
+        let decisions = &destination.decisions[..final_count];
+        let index = match self.variant {
+            Variant::NoTransferCheck => (sequence < final_count).then_some(sequence),
+            Variant::NoKeyLookup if sequence >= final_count => None,
+            _ => decisions.iter().position(|it| it.0 == held_id),
+        };
+        match index {
+            Some(index) if index != sequence && !is_source_stopped => return Some(Ending::Skipped),
+            Some(index) if decisions[index].1 => return Some(Ending::Released),
+            Some(_) => return Some(Ending::Refused),
+            None => {}
         }
-        (sequence >= source.recorded.len() || self.variant == Variant::NoRecordedCheck)
-            .then_some(Ending::Undecided)
+        let is_double_loss = is_source_stopped
+            && destination.alarm == Some(Side::Destination)
+            && self.variant != Variant::NoDoubleLossCheck;
+        let has_checkpoints =
+            is_source_stopped || source.has_witness_alarm || self.variant == Variant::NoWitnessWait;
+        let is_checkpointed = sequence < source.checkpointed.max_count
+            && !(is_source_stopped && self.variant == Variant::NoSearchAtStoppedSource);
+        let is_recorded = sequence.max(final_count) < source.recorded.max_count
+            && self.variant != Variant::NoRecordedCheck;
+        let is_number_decided = !is_source_stopped && sequence < final_count;
+        let is_skipped = is_double_loss || is_checkpointed || is_recorded || is_number_decided;
+        has_checkpoints.then_some(if is_skipped { Ending::Skipped } else { Ending::Undecided })
     }
 }
 
@@ -170,6 +305,12 @@ impl State {
     fn is_credited(&self, id: u8) -> bool {
         self.destinations.iter().any(|it| it.is_selected && it.decisions.contains(&(id, true)))
     }
+
+    /// Returns whether the operator has selected a chain, and another one survives too.
+    fn has_second_selection(&self) -> bool {
+        let selected = || self.destinations.iter().filter(|it| it.is_selected);
+        selected().count() > 1 && selected().any(|it| it.alarm == Some(Side::Destination))
+    }
 }
 
 impl Model for Closure {
@@ -178,32 +319,35 @@ impl Model for Closure {
     type Action = (usize, usize, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let destination =
-            Destination { is_selected: self.is_source_faulty, ..Destination::default() };
-        vec![State { sources: vec![Source::default()], destinations: vec![destination] }]
+        // Only forks need the holds to arrive over time.
+        let hold_count = if self.max_chain_counts[0] == 1 { TRANSFER_COUNT } else { 0 };
+        let sources = vec![Source { holds: (0..hold_count).collect(), ..Source::default() }];
+        vec![State {
+            sources,
+            destinations: vec![Destination::default()],
+            witness: Witness::default(),
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         use Step::*;
-        let steps = [
-            Fork,
-            SendHold,
-            RecordHead,
-            SendOutcome,
-            StopSource,
-            StopDestination,
-            Select,
-            SendFinalHead,
-            Close,
-        ];
-        let decisions = [true, false].map(|is_credited| Decide { is_credited });
-        for step in steps.into_iter().chain(decisions).chain((0..TRANSFER_COUNT).map(Hold)) {
+        let sides = [Side::Source, Side::Destination];
+        for source in 0..state.sources.len() {
+            let steps = [Fork(Side::Source), CatchUp].into_iter().chain(sides.map(StopSource));
+            actions.extend(steps.chain((0..TRANSFER_COUNT).map(Hold)).map(|it| (source, 0, it)));
+        }
+        for destination in 0..state.destinations.len() {
+            let steps = [Fork(Side::Destination), CheckpointWithWitness, Select, SendEarlyAnswer];
+            let decisions = [true, false].map(|is_credited| Decide { is_credited });
+            let steps = steps.into_iter().chain(decisions).chain(sides.map(StopDestination));
+            actions.extend(steps.map(|step| (0, destination, step)));
+            let steps =
+                [SendHold, RecordHead, SendOutcome, CheckpointWithSource, ReplaceHead, Close];
             for source in 0..state.sources.len() {
-                actions.extend(
-                    (0..state.destinations.len()).map(|destination| (source, destination, step)),
-                );
+                actions.extend(steps.map(|step| (source, destination, step)));
             }
         }
+        actions.push((0, 0, StopWitness));
     }
 
     fn next_state(
@@ -211,24 +355,36 @@ impl Model for Closure {
         state: &State,
         (source, destination, step): Self::Action,
     ) -> Option<State> {
-        let State { mut sources, mut destinations } = state.clone();
-        let can_select = self.variant == Variant::SecondSelection
-            || destinations.iter().all(|it| !it.is_selected);
+        let mut next = state.clone();
+        let State { sources, destinations, witness } = &mut next;
+        let [max_source_count, max_destination_count] = self.max_chain_counts;
         match step {
-            Step::Fork if sources.len().max(destinations.len()) == self.max_chain_count => {
-                return None;
+            // The ids are symmetric.
+            Step::Hold(1..) if sources.iter().all(|it| it.holds.is_empty()) => return None,
+            Step::Fork(Side::Source) if sources.len() < max_source_count => {
+                sources.push(sources[source].clone());
             }
-            Step::Fork if self.is_source_faulty => sources.push(sources[source].clone()),
             // A restore ends the selection.
-            Step::Fork => destinations
-                .push(Destination { is_selected: false, ..destinations[destination].clone() }),
-            Step::Select if !can_select => return None,
-            _ => self.apply_step(&mut sources[source], &mut destinations[destination], step)?,
+            Step::Fork(Side::Destination) if destinations.len() < max_destination_count => {
+                let original = destinations[destination].clone();
+                destinations.push(Destination {
+                    is_selected: false,
+                    final_count: None,
+                    ..original
+                });
+            }
+            _ => self.apply_step(
+                (&mut sources[source], &mut destinations[destination], witness),
+                step,
+            )?,
+        }
+        for destination in destinations.iter_mut().filter(|it| it.is_selected) {
+            destination.final_count.get_or_insert(destination.decisions.len());
         }
         // The order of a region's chains has no meaning.
         sources.sort();
         destinations.sort();
-        Some(State { sources, destinations })
+        (self.variant == Variant::SecondSelection || !next.has_second_selection()).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -243,51 +399,84 @@ impl Model for Closure {
                 state.list_endings().all(|(_, id, it)| it != Released || state.is_credited(id))
             }),
             Property::always(CREDIT_STANDS, |_, state: &State| {
-                !state.list_endings().any(|(source, id, it)| {
-                    it == Undecided && source.recorded.contains(&(id, true))
+                !state.list_endings().filter(|it| it.2 == Undecided).any(|(source, id, _)| {
+                    source.checkpointed.is_credited[usize::from(id)]
+                        || state.witness.decisions.contains(&(id, true))
                 })
             }),
-            Property::sometimes("a release and a refund after a fork", |_, state: &State| {
-                state.sources.len() + state.destinations.len() > 2
-                    && state.sources.iter().any(|it| it.endings == [Released, Undecided])
+            Property::always(RECORD_STANDS, |model: &Self, state: &State| {
+                model.is_faulty(Side::Source)
+                    || !state.list_endings().any(|(source, id, it)| {
+                        it == Undecided && source.recorded.is_credited[usize::from(id)]
+                    })
             }),
+            Property::always(SKIP_IS_NEEDED, |model: &Self, state: &State| {
+                model.is_faulty(Side::Source) && model.is_faulty(Side::Destination)
+                    || state.list_endings().filter(|it| it.2 == Skipped).all(|(_, id, _)| {
+                        let destinations = state.destinations.iter();
+                        let mut lost = destinations.filter(|it| !it.is_selected);
+                        lost.any(|it| it.decisions.iter().any(|it| it.0 == id))
+                    })
+            }),
+            Property::sometimes(
+                "the rules end a hold after a loss",
+                |model: &Self, state: &State| {
+                    let expected = match model.is_faulty {
+                        [false, _] => [Skipped, Undecided],
+                        [_, false] => [Undecided, Released],
+                        _ if model.max_chain_counts[0] == 1 => [Released, Skipped],
+                        _ => [Skipped, Released],
+                    };
+                    state.sources.iter().any(|it| it.endings == expected)
+                },
+            ),
         ]
     }
 }
 
-fn create_model(variant: Variant, is_source_faulty: bool) -> Closure {
-    Closure { variant, is_source_faulty, max_chain_count: 2 }
-}
+const FAULTY_SOURCE: Closure = Closure {
+    variant: Variant::Complete,
+    is_faulty: [true, false],
+    max_chain_counts: [2, 1],
+    is_detailed: true,
+};
+const FAULTY_DESTINATION: Closure =
+    Closure { is_faulty: [false, true], max_chain_counts: [1, 2], ..FAULTY_SOURCE };
+const BOTH_FAULTY: Closure =
+    Closure { is_faulty: [true, true], is_detailed: false, ..FAULTY_DESTINATION };
 
 #[test]
 fn closure_is_safe_whichever_region_forks() {
-    for is_source_faulty in [false, true] {
-        assert_properties(create_model(Variant::Complete, is_source_faulty));
-    }
+    [FAULTY_SOURCE, FAULTY_DESTINATION, BOTH_FAULTY].into_iter().for_each(assert_properties);
 }
 
 #[test]
 #[ignore = "explores millions of states"]
-fn closure_is_safe_with_three_chains() {
-    for is_source_faulty in [false, true] {
-        assert_properties(Closure {
-            max_chain_count: 3,
-            ..create_model(Variant::Complete, is_source_faulty)
-        });
-    }
+fn closure_is_safe_with_more_chains() {
+    assert_properties(Closure { max_chain_counts: [3, 1], ..FAULTY_SOURCE });
+    assert_properties(Closure { max_chain_counts: [1, 3], ..FAULTY_DESTINATION });
+    assert_properties(Closure { is_detailed: true, ..BOTH_FAULTY });
+    assert_properties(Closure { max_chain_counts: [2, 2], ..BOTH_FAULTY });
 }
 
 #[test]
 fn closure_without_any_one_guard_is_refuted() {
-    for (variant, is_source_faulty, property) in [
-        (Variant::NoFinalityCheck, true, NEVER_BOTH),
-        (Variant::DeliveryAfterAlarm, false, NEVER_BOTH),
-        (Variant::NoSelection, false, NEVER_BOTH),
-        (Variant::SecondSelection, false, NEVER_BOTH),
-        (Variant::NoTransferCheck, true, NEVER_BOTH),
-        (Variant::NoTransferCheck, true, NEVER_NEITHER),
-        (Variant::NoRecordedCheck, false, CREDIT_STANDS),
+    for (variant, model, property) in [
+        (Variant::NoFinalityCheck, FAULTY_SOURCE, NEVER_BOTH),
+        (Variant::DeliveryAfterAlarm, FAULTY_DESTINATION, NEVER_BOTH),
+        (Variant::NoSelection, FAULTY_DESTINATION, NEVER_BOTH),
+        (Variant::SecondSelection, FAULTY_DESTINATION, NEVER_BOTH),
+        (Variant::NoCoverageCheck, BOTH_FAULTY, NEVER_BOTH),
+        (Variant::NoCoverageCheck, BOTH_FAULTY, CREDIT_STANDS),
+        (Variant::NoTransferCheck, FAULTY_SOURCE, NEVER_BOTH),
+        (Variant::NoTransferCheck, FAULTY_SOURCE, NEVER_NEITHER),
+        (Variant::NoKeyLookup, FAULTY_SOURCE, NEVER_BOTH),
+        (Variant::NoRecordedCheck, FAULTY_DESTINATION, RECORD_STANDS),
+        (Variant::NoCheckpointSearch, FAULTY_DESTINATION, CREDIT_STANDS),
+        (Variant::NoSearchAtStoppedSource, BOTH_FAULTY, CREDIT_STANDS),
+        (Variant::NoWitnessWait, FAULTY_DESTINATION, CREDIT_STANDS),
+        (Variant::NoDoubleLossCheck, BOTH_FAULTY, CREDIT_STANDS),
     ] {
-        assert_counterexample(create_model(variant, is_source_faulty), property);
+        assert_counterexample(Closure { variant, ..model }, property);
     }
 }

@@ -112,8 +112,12 @@ impl ActivityReader<'_> {
         for block in self.read_blocks(start.height + 1..=cursor.last_height) {
             visit_activity(&*block?, |activity| activity.update_resolved_counts(&mut counts));
         }
+        let mut prefixes = counts;
+        for (prefix, channel) in prefixes.iter_mut().zip(&self.get_view().channels) {
+            *prefix = channel.closure.get_resolved_prefix(*prefix).min(*prefix);
+        }
         let oldest = self.find_segment(0, |end| {
-            end.sent_counts.iter().zip(&counts).any(|(sent, resolved)| sent > resolved)
+            end.sent_counts.iter().zip(&prefixes).any(|(sent, resolved)| sent > resolved)
         })?;
         cursor.next_height = cursor.next_height.max(oldest.start.height + 1);
         Ok(counts)
@@ -129,8 +133,8 @@ impl ActivityReader<'_> {
         let first_index = self.find_segment(0, |end| end.height >= next_height)?.index;
         let mut segments =
             self.list_account_segments(query.account, first_index, next_height..=last_height);
-        let filter =
-            ItemFilter { account: query.account, resolved_counts: builder.resolved_counts };
+        let (resolved_counts, view) = (builder.resolved_counts, &*self.get_view());
+        let filter = ItemFilter { account: query.account, resolved_counts, view };
         loop {
             // With a `direction`, most items may be unlisted, and short scans would be many.
             let listed_count = if query.direction.is_none() { builder.count_items() } else { 0 };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{prove_inclusion, prove_range};
 use zledger_types::{
     CredentialId, Event, EventProof, EventRangeProof, MAX_PARCEL_SIZE, MAX_REGION_COUNT, Outcome,
-    Position, RegionId, RegionView, RequestKey, Status, Transfer,
+    Position, RegionId, RegionView, RequestKey, Status,
 };
 
 use super::{ExecutedBlock, History, unpack_position};
@@ -201,7 +201,8 @@ impl<'a> HistoryReader<'a> {
                 }
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
-                let is_refunded = self.is_resolved_at_source(transfer, sequence);
+                let source = transfer.debit_account.region();
+                let is_refunded = self.view.is_refusal_refunded(source, sequence);
                 if is_refunded { Status::Refunded(reason) } else { Status::Held }
             }
             _ => Status::Settled,
@@ -242,11 +243,14 @@ impl<'a> HistoryReader<'a> {
     /// See [`GatewayStore::prove_decisions`](zledger_geo::GatewayStore::prove_decisions).
     pub fn prove_decisions(
         &mut self,
-        first: &Transfer,
+        source: RegionId,
+        key: RequestKey,
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
-        let source = first.debit_account.region();
-        let found = self.find_first_event(Side::Destination, Some(source), first.get_key())?;
+        if self.height < height {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let found = self.find_first_event(Side::Destination, Some(source), key)?;
         let Some((position, _)) = found.filter(|(position, _)| position.height <= height) else {
             return Ok(None);
         };
@@ -298,7 +302,7 @@ impl<'a> HistoryReader<'a> {
         };
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
-        if sequence >= self.view.peers[peer].resolved_count {
+        if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
             return Ok(None);
         }
         let position = resolutions.find(sequence, &mut self.resolution_hints[peer])?.position;
@@ -325,12 +329,5 @@ impl<'a> HistoryReader<'a> {
             _ => return Err(report_mismatch()),
         };
         Ok(Some((position, status)))
-    }
-
-    fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {
-        let head = self.view.foreign_heads.get_head(transfer.debit_account.region());
-        let channel =
-            head.and_then(|head| head.channels.get(transfer.credit_account.region().index()));
-        channel.is_some_and(|channel| sequence < channel.resolved_count)
     }
 }

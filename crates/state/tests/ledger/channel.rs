@@ -185,10 +185,10 @@ fn stopped_channel_ends_holds_only_as_a_final_head_allows() {
 
     let final_head = b.seal();
     let release = |first_sequence, count| OutcomeParcel { first_sequence, count, refusals: vec![] };
-    let deliver = |parcel| Command::DeliverFinalOutcomes(final_head.clone(), parcel);
+    let deliver = |parcel| Command::DeliverFinalOutcomes(final_head.clone(), parcel, 0);
     assert!(is_ignored(&mut a, &deliver(release(0, 1))), "the source has no alarm");
     raise_alarm(&mut a, B);
-    assert!(is_ignored(&mut a, &Command::DeliverFinalOutcomes(open_head, release(0, 1))));
+    assert!(is_ignored(&mut a, &Command::DeliverFinalOutcomes(open_head, release(0, 1), 0)));
     assert!(is_ignored(&mut a, &deliver(release(0, 2))), "hold 1 is undecided");
     assert!(!is_ignored(&mut a, &deliver(release(0, 1))));
     assert!(is_ignored(&mut a, &deliver(release(1, 1))), "hold 1 is undecided");
@@ -197,4 +197,55 @@ fn stopped_channel_ends_holds_only_as_a_final_head_allows() {
         a.apply(deliver(OutcomeParcel::refuse_undecided(1, 1)));
         assert_eq!(a.get_balance(0), (499, 0));
     }
+}
+
+#[test]
+fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
+    let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
+    for amount in [1, 2, 4, 8, 16, 32] {
+        send(&mut a, 0, amount);
+        a.seal();
+    }
+    [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
+    let final_head = b.seal();
+    let refund = |first_sequence, count, skipped_count| {
+        let parcel = OutcomeParcel::refuse_undecided(first_sequence, count);
+        Command::DeliverFinalOutcomes(final_head.clone(), parcel, skipped_count)
+    };
+    assert!(is_ignored(&mut a, &refund(2, 1, 1)), "the refund of hold 0 is missing");
+    for command in [refund(0, 1, 0), refund(2, 2, 1), refund(5, 1, 1)] {
+        assert!(!is_ignored(&mut a, &command));
+        a.seal();
+        let chunks = a.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
+        a.ledger = zledger_state::Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
+        assert!(is_ignored(&mut a, &command));
+    }
+    assert!(is_ignored(&mut a, &refund(1, 1, 0)), "a skipped hold never ends");
+    assert_eq!(a.get_balance(0), (482, 18));
+    let view = a.ledger.get_view();
+    assert_eq!(Vec::from_iter((0..6).filter(|&it| !view.is_resolved(B, it))), [1, 4]);
+    let head = &a.seal().head;
+    assert_eq!((head.channels[1].resolved_count, head.channels[1].count_endings()), (1, 4));
+    let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
+    assert!(head.is_valid(2) && report.is_covered_by(Some(head)));
+    assert_eq!(report.rows[0].oldest_hold.as_ref().unwrap().transfer.amount.get(), 2);
+}
+
+#[test]
+fn bank_report_omits_the_holds_that_ended_behind_a_skipped_one() {
+    let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
+    let [second, third] = [2, 3].map(|bank| AccountId::new(A, BankId(bank), 0).unwrap());
+    for payer in [second, third] {
+        a.submit(Request::OpenAccount(payer, get_euro()));
+        a.submit(Request::Issue(create_supply_change(payer, 100)));
+    }
+    for (payer, amount) in [(create_id(A, 0), 1), (second, 2), (third, 4), (third, 8)] {
+        a.submit(Request::Transfer(create_transfer(payer, create_id(B, 0), amount)));
+    }
+    a.seal();
+    [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
+    a.apply(Command::DeliverFinalOutcomes(b.seal(), OutcomeParcel::refuse_undecided(1, 2), 1));
+    let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
+    let amounts = report.rows.iter().map(|it| Some(it.oldest_hold.as_ref()?.transfer.amount.get()));
+    assert_eq!(Vec::from_iter(amounts), [Some(1), None, Some(8)]);
 }

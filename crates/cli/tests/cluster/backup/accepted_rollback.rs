@@ -2,11 +2,12 @@
 
 use std::fs;
 
-use zledger_client::api::OutcomeStatus::{Refunded, Rejected, Settled};
-use zledger_client::api::Reason;
+use zledger_client::api::OutcomeStatus::{Held, Refunded, Rejected, Settled};
+use zledger_client::api::{Reason, TransferRequest};
 use zledger_testbed::ReplicaName;
 
 use super::{assert_refusal, back_up, lose_region, restore_single_replica};
+use crate::activity::read_statement;
 use crate::membership::save_proof;
 use crate::support::{TestCluster, build_transfer, wait_until};
 
@@ -17,11 +18,15 @@ async fn roll_back_region() -> (TestCluster, Vec<ReplicaName>) {
     let (cluster, replicas) = lose_region(1).await;
     cluster.run_json("backup check backup --accept-rollback").await;
     restore_single_replica(&cluster).await;
+    wait_for_own_alarm(&cluster).await;
+    (cluster, replicas)
+}
+
+async fn wait_for_own_alarm(cluster: &TestCluster) {
     wait_until("sg has an alarm about itself", async || {
         !cluster.get_newest_status("sg").await.alarms.is_empty()
     })
     .await;
-    (cluster, replicas)
 }
 
 async fn assert_stopped(cluster: &TestCluster, command: &str) {
@@ -73,10 +78,7 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     back_up(&cluster).await;
     cluster.controller.heal(None, false).await.unwrap();
     cluster.wait_until_final(&outgoing).await;
-    let height = cluster.get_newest_status("sg").await.height;
-    cluster
-        .wait_for_checkpoint("fra", |it| it.heads.get("sg").is_some_and(|it| it.height > height))
-        .await;
+    wait_for_checkpoint_of(&cluster, "fra", "sg").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     let incoming = build_transfer("fra:1:1", "sg:1:1", 40);
     cluster.send_transfer(&incoming).await;
@@ -91,20 +93,133 @@ async fn holds_of_the_stopped_channels_end_once_local_writes_resume() {
     assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
     assert_eq!(cluster.get_balances("fra:1:1").await, (110, 0));
 
-    let height = cluster.get_newest_status("fra").await.height;
-    cluster
-        .wait_for_checkpoint("fra", |it| it.heads.get("fra").is_some_and(|it| it.height > height))
-        .await;
-    let root = save_proof(&cluster, &incoming).await;
-    let report = cluster.run_text(&format!("audit verify-proof proof.json --root {root}")).await;
+    wait_for_checkpoint_of(&cluster, "fra", "fra").await;
+    let report = verify_proof(&cluster, &incoming).await;
     assert!(report.contains("refunded"), "{report}");
     let report = cluster.run_failing("reconcile --region fra").await;
     let (_, failures) = report.split_once("does not reconcile:\n").unwrap();
     assert!(failures.lines().all(|line| line.contains("ALARM")), "{failures}");
-    // The auditor reports an alarm only after each region's blocks have passed by themselves.
+    assert_replay_finds_only_the_alarm(&cluster).await;
+}
+
+/// The auditor reports an alarm only after each region's blocks have passed by themselves.
+async fn assert_replay_finds_only_the_alarm(cluster: &TestCluster) {
     cluster.run_json("audit export --output export").await;
     let finding = cluster.run_failing("audit replay export --trust-root trust-root.json").await;
     assert!(finding.contains("cannot be on one chain") || finding.contains("alarm"), "{finding}");
+}
+
+async fn wait_for_checkpoint_of(cluster: &TestCluster, observer: &str, region: &str) {
+    let height = cluster.get_newest_status(region).await.height;
+    cluster
+        .wait_for_checkpoint(observer, |it| {
+            it.heads.get(region).is_some_and(|it| it.height > height)
+        })
+        .await;
+}
+
+async fn wait_for_refund_at_destination(cluster: &TestCluster, request: &TransferRequest) {
+    let (client, region) = (cluster.get_client("bank-1"), request.credit_account.get_region());
+    wait_until("the destination reports the refund", async || {
+        client.get_transfer(region, request.id, None).await.unwrap().status == Refunded
+    })
+    .await;
+}
+
+async fn verify_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
+    let root = save_proof(cluster, request).await;
+    cluster.run_text(&format!("audit verify-proof proof.json --root {root}")).await
+}
+
+#[tokio::test]
+async fn holds_behind_lost_credits_are_refunded() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 0).await;
+    cluster.open_account("fra:1:1", 100).await;
+    let [refused, lost, second_lost, undelivered] =
+        [("sg:1:9", 1), ("sg:1:1", 2), ("sg:1:1", 4), ("sg:1:1", 8)]
+            .map(|(payee, amount)| build_transfer("fra:1:1", payee, amount));
+    cluster.send_transfer(&refused).await;
+    cluster.wait_until_final(&refused).await;
+    back_up(&cluster).await;
+    // The holds reach `sg`, which credits them only once no outcome can return.
+    cluster.run_text("admin drain pause --region sg").await;
+    for request in [&lost, &second_lost] {
+        cluster.send_transfer(request).await;
+    }
+    wait_for_checkpoint_of(&cluster, "sg", "fra").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    cluster.run_text("admin drain resume --region sg").await;
+    wait_until("sg credits", async || cluster.get_balances("sg:1:1").await.0 == 6).await;
+    wait_for_checkpoint_of(&cluster, "fra", "sg").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.send_transfer(&undelivered).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.run_json("backup check backup --accept-rollback").await;
+    restore_single_replica(&cluster).await;
+    wait_for_own_alarm(&cluster).await;
+    cluster.run_text(RESUME).await;
+
+    let ending = (Refunded, Some(Reason::ChannelStopped));
+    assert_eq!(cluster.wait_until_final(&undelivered).await, ending);
+    wait_for_refund_at_destination(&cluster, &refused).await;
+    wait_for_checkpoint_of(&cluster, "fra", "fra").await;
+    assert!(verify_proof(&cluster, &undelivered).await.contains("refunded"));
+    assert!(!verify_proof(&cluster, &lost).await.contains("unproven"));
+    assert!(verify_proof(&cluster, &second_lost).await.contains("unproven"));
+    let source = [ReplicaName::new("fra", 0)];
+    cluster.kill_replicas(&source).await;
+    cluster.restart_replicas(&source).await;
+    assert_eq!(cluster.get_transfer(&second_lost).await.status, Held);
+    assert_eq!(cluster.get_transfer(&undelivered).await.status, Refunded);
+    assert_eq!(cluster.get_balances("fra:1:1").await, (94, 6));
+    assert_eq!(cluster.get_link("fra", "sg").await.buffered_count, 2);
+    let statement = read_statement(cluster.get_client("bank-1"), "fra:1:1", Default::default());
+    let open_ids = Vec::from_iter(statement.await.open_holds.iter().map(|it| it.id));
+    assert_eq!(open_ids, [lost.id, second_lost.id]);
+    let report = cluster.run_failing("reconcile --region fra").await;
+    let (_, failures) = report.split_once("does not reconcile:\n").unwrap();
+    let failures = Vec::from_iter(failures.lines().filter(|line| !line.contains("ALARM")));
+    let expected = format!("from fra to sg: count 2, 6 JPY, oldest {}", lost.id);
+    assert!(matches!(failures[..], [line] if line.contains(&expected)), "{report}");
+    assert_replay_finds_only_the_alarm(&cluster).await;
+}
+
+#[tokio::test]
+async fn holds_with_reused_sequence_numbers_end_by_their_ids() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    let [credited, refused, undelivered] = [("fra:1:1", 1), ("fra:1:9", 2), ("fra:1:1", 4)]
+        .map(|(payee, amount)| build_transfer("sg:1:1", payee, amount));
+    back_up(&cluster).await;
+    cluster.run_text("admin drain pause --region fra").await;
+    for request in [&credited, &refused] {
+        cluster.send_transfer(request).await;
+    }
+    wait_for_checkpoint_of(&cluster, "fra", "sg").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.run_text("admin drain resume --region fra").await;
+    wait_until("fra decides", async || cluster.get_link("fra", "sg").await.received_count == 2)
+        .await;
+    cluster.run_json("backup check backup --accept-rollback").await;
+    for peer in ["fra", "va"] {
+        cluster.controller.cut(Some(["sg", peer]), false).await.unwrap();
+    }
+    restore_single_replica(&cluster).await;
+    for request in [&undelivered, &refused, &credited] {
+        assert_eq!(cluster.send_transfer(request).await.status, Held);
+    }
+    cluster.controller.heal(None, false).await.unwrap();
+
+    assert_eq!(cluster.wait_until_final(&credited).await, (Settled, None));
+    assert_eq!(cluster.wait_until_final(&refused).await, (Refunded, Some(Reason::AccountNotFound)));
+    let ending = (Refunded, Some(Reason::ChannelStopped));
+    assert_eq!(cluster.wait_until_final(&undelivered).await, ending);
+    assert_eq!(cluster.get_balances("sg:1:1").await, (99, 0));
+    assert_eq!(cluster.get_balances("fra:1:1").await, (1, 0));
+    wait_for_refund_at_destination(&cluster, &refused).await;
+    assert_replay_finds_only_the_alarm(&cluster).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Checks every block against expectations that are derived from the submitted transfers alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zledger_state::{CommandResult, Execution};
@@ -17,8 +17,8 @@ pub struct Checker {
     expected_balances: Vec<u64>,
     transfer_count: u128,
     checkpoint_hashes: BTreeMap<u64, Hash>,
-    /// A region whose history was rewritten.
-    excluded_region: Option<usize>,
+    /// The regions whose history was rewritten.
+    excluded_regions: BTreeSet<usize>,
     pub is_divergence_allowed: bool,
 }
 
@@ -36,13 +36,13 @@ impl Checker {
             corridors: BTreeMap::new(),
             transfer_count: 0,
             checkpoint_hashes: BTreeMap::new(),
-            excluded_region: None,
+            excluded_regions: BTreeSet::new(),
             is_divergence_allowed: false,
         }
     }
 
     pub fn exclude_region(&mut self, region: usize) {
-        self.excluded_region = Some(region);
+        self.excluded_regions.insert(region);
     }
 
     pub fn create_transfer(&mut self, source: usize, destination: usize, amount: u64) -> Transfer {
@@ -68,7 +68,7 @@ impl Checker {
     /// Checks the block that `region` executed last.
     pub fn check_block(&mut self, region: &Region, execution: &Execution) {
         let index = execution.header.region.index();
-        if self.excluded_region == Some(index) {
+        if self.excluded_regions.contains(&index) {
             return;
         }
         assert!(!execution.results.commands.contains(&CommandResult::Ignored));
@@ -105,7 +105,7 @@ impl Checker {
         match event {
             // The sequence numbers of a rewritten region do not match the submitted transfers.
             Event::Decision { transfer, .. }
-                if self.excluded_region == Some(transfer.debit_account.region().index()) => {}
+                if self.excluded_regions.contains(&transfer.debit_account.region().index()) => {}
             Event::Decision { sequence, transfer, refusal } => {
                 let corridor = (transfer.debit_account.region().index(), region);
                 let progress = self.get_progress(corridor, *sequence);
@@ -119,7 +119,7 @@ impl Checker {
             }
             Event::Refund { sequence, transfer, reason: Reason::ChannelStopped } => {
                 let destination = transfer.credit_account.region().index();
-                let is_rewritten = self.excluded_region == Some(destination);
+                let is_rewritten = self.excluded_regions.contains(&destination);
                 let progress = self.get_progress((region, destination), *sequence);
                 assert!(is_rewritten || !progress.is_decided, "refunded a decided hold");
                 assert!(!std::mem::replace(&mut progress.is_final, true), "resolved twice");

@@ -13,7 +13,7 @@ use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Block, BlockHeader, Checkpoint, Event, EventRangeProof, Hash, HoldParcel, MAX_PARCEL_SIZE,
-    PrefixProof, RegionId, Stream, Transfer, Tree, TreeHead,
+    PrefixProof, RegionId, RequestKey, Stream, Tree, TreeHead,
 };
 
 pub type ParcelEdit = fn(&mut [HoldParcel]);
@@ -118,11 +118,15 @@ impl GatewayStore for History {
 
     fn prove_decisions(
         &self,
-        first: &Transfer,
+        source: RegionId,
+        key: RequestKey,
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
         let files = self.0.borrow();
-        let is_first = |event: &Event| matches!(event, Event::Decision { transfer, .. } if **transfer == *first);
+        let is_first = |event: &Event| {
+            matches!(event, Event::Decision { transfer, .. }
+                if transfer.get_key() == key && transfer.debit_account.region() == source)
+        };
         let mut blocks = files.deciding_blocks.iter().filter(|(header, _)| header.height <= height);
         Ok(blocks.find_map(|&(header, ref events)| {
             let start = events.iter().position(is_first)?;
