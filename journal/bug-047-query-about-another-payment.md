@@ -19,5 +19,9 @@ first.
 **Cost.** A query is `NARR` if it quotes a resend's new `InstrId`, or a member as agent while an
 unnamed intermediary was paid.
 
-**Limit.** What the chain does not keep cannot be compared: names, and the date before version 3.
-`status::a_query_is_compared_with_the_date_of_a_version_2_payment` is expected to fail.
+**Later.** A record from before version 3 has no date, so a query about the next day's payment with the
+same `TxId` was `ACSC`. A query that quotes a date is now `PDNG` `NARR` for such a record, unless a UETR or
+`ClrSysRef` identifies it. `status::a_query_is_compared_with_the_date_of_a_version_2_payment` was expected
+to fail, and passes. A resend still has the exact status, because the digest covers the date.
+
+**Limit.** Names are not kept, and cannot be compared.

@@ -17,6 +17,9 @@ earlier releases.
 
 **Cost.** A true resend of such a payment needs a query by `ClrSysRef` for its status.
 
-**Limit.** Another `TxId` beside the UETR and content of a summary is `ACSC`. Refusing it would deny
-their status to nearly all resends of version 1.
+**Limit.** Another `TxId` beside the UETR and content of a summary is `ACSC`. Neither the summary nor its
+digest has a trace of `TxId`, so the ledger sees no difference between that message and a byte-identical
+resend. `PDNG` `NARR` for one would be `PDNG` `NARR` for every retry of a version 1 payment with both ids,
+whose status each release promises. It would protect only a second payment that repeats the UETR, the
+`EndToEndId` and the whole content of the first.
 `an_earlier_summary_tells_payments_apart_by_their_second_id` is expected to fail.

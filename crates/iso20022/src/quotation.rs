@@ -125,6 +125,13 @@ impl Quotation {
             && transfer.get_payment().is_some_and(|payment| payment.summary.is_some())
     }
 
+    /// Returns whether only the quoted date can tell `transfer` from another payment with its ids,
+    /// and `transfer` has no record of it.
+    pub fn has_unverified_date(&self, transfer: &Transfer) -> bool {
+        (self.settlement_day.is_some() && self.transfer_id.is_none())
+            && transfer.get_payment().is_some_and(|it| it.uetr.is_none() && it.origin.is_none())
+    }
+
     /// A transfer that was sent as JSON has no further ids. Its `reference` stands for `EndToEndId`.
     fn find_json_mismatch(&self, transfer: &Transfer) -> Option<&'static str> {
         let is_other_id = |quoted: &Option<String>, recorded: Option<&str>| {

@@ -2,7 +2,10 @@
 //!
 //! A gateway can drop, add or replace an id in a resend, and the resend can overtake its original.
 
-use zledger_types::{PaymentAttribute, PaymentKey, SharedId, Status, TransferRecord};
+use zledger_types::{
+    MAX_PAYMENT_ID_LENGTH, PaymentAttribute, PaymentKey, PaymentOrigin, SharedId, Status,
+    TransferRecord,
+};
 
 use crate::Instruction;
 
@@ -37,6 +40,10 @@ impl Instruction {
         ids.retain(|id| !matches!(id, SharedId::Absent { .. }));
         let mut attributes = vec![(PaymentAttribute::FlaggedFingerprint(self.fingerprint), true)];
         attributes.extend(self.id_without_uetr.map(|id| (PaymentAttribute::TransferId(id), true)));
+        for is_flagged in [true, false].into_iter().filter(|&it| it || origin.is_flagged) {
+            let origin = PaymentOrigin { is_flagged, ..origin };
+            attributes.push((PaymentAttribute::from_origin(origin, !has_end_to_end_id), true));
+        }
         if !origin.is_flagged {
             // These keys omit the flagged payments whose ids or content tell them from this one, so
             // that any number of those leaves the search complete.
@@ -55,6 +62,8 @@ impl Instruction {
         } else if !has_end_to_end_id {
             ids.push(SharedId::Absent { has_uetr: false });
             ids.extend((!has_uetr).then_some(SharedId::Absent { has_uetr: true }));
+        } else if details.end_to_end_id.len() > MAX_PAYMENT_ID_LENGTH {
+            ids.push(SharedId::UNKNOWN_END_TO_END_ID);
         }
         for id in ids {
             let create_attribute = match origin.is_flagged || !has_uetr {
@@ -96,17 +105,35 @@ impl Instruction {
         let has_shared_id = own.list_shared_ids().any(|id| {
             !matches!(id, SharedId::Absent { .. }) && other.list_shared_ids().any(|it| it == id)
         });
+        let has_same_end_to_end_id = own.get_end_to_end_id() == other.get_end_to_end_id();
+        let has_same_message =
+            other.origin.is_some_and(|it| it.message_digest == self.origin.message_digest);
         if self.origin.is_flagged {
             // A rejection is final, so the status of the original does not matter.
             let has_matching_ids = has_same_transaction_id || (has_shared_id && !has_replaced_id);
-            let is_duplicate = has_matching_ids || self.has_content_of(transfer);
-            return if is_duplicate { Resemblance::Duplicate } else { Resemblance::Distinct };
+            let may_have_other_date = match other.origin {
+                Some(origin) => {
+                    let days = origin.settlement_day.zip(self.origin.settlement_day);
+                    origin.content_digest == self.origin.content_digest
+                        && days.is_none_or(|(original_day, resend_day)| original_day <= resend_day)
+                }
+                // The digest of such a record covers its date, which is not known.
+                None => other.uetr.is_none() && self.origin.settlement_day.is_some(),
+            };
+            return if has_matching_ids
+                || self.has_content_of(transfer)
+                || other.origin.is_some_and(|it| other.compute_fingerprint(it) == self.fingerprint)
+            {
+                Resemblance::Duplicate
+            } else if may_have_other_date
+                && (has_same_end_to_end_id || (has_same_message && !has_replaced_id))
+            {
+                Resemblance::Ambiguous
+            } else {
+                Resemblance::Distinct
+            };
         }
-        // After a rejection, an unflagged payment with a new transfer id is the correction.
-        if !is_paid(record) {
-            return Resemblance::Distinct;
-        }
-        if has_same_transaction_id && !has_replaced_id {
+        if is_paid(record) && has_same_transaction_id && !has_replaced_id {
             return Resemblance::Duplicate;
         }
         let resend_origin = other.origin.filter(|origin| {
@@ -116,17 +143,26 @@ impl Instruction {
         });
         let Some(origin) = resend_origin else { return Resemblance::Distinct };
         let has_same_content = origin.content_digest == self.origin.content_digest;
-        let has_same_reference = own.get_end_to_end_id() == other.get_end_to_end_id()
-            && (own.get_end_to_end_id().is_some() || has_same_content);
-        if has_same_transaction_id
+        let has_same_reference =
+            has_same_end_to_end_id && (own.get_end_to_end_id().is_some() || has_same_content);
+        let resemblance = if has_same_transaction_id
             || (has_same_reference && !has_replaced_id)
             || other.compute_fingerprint(origin) == self.fingerprint
         {
             Resemblance::Duplicate
-        } else if has_same_content && has_shared_id && (has_same_reference || !has_replaced_id) {
+        } else if has_same_content
+            && ((has_shared_id && has_same_reference)
+                || ((has_shared_id || has_same_message) && !has_replaced_id))
+        {
             Resemblance::Ambiguous
         } else {
             Resemblance::Distinct
+        };
+        match (is_paid(record), has_same_content) {
+            (true, _) => resemblance,
+            // The original of a rejected resend must stay unpaid, and its repetition must settle.
+            (false, true) => resemblance.min(Resemblance::Ambiguous),
+            (false, false) => Resemblance::Distinct,
         }
     }
 }

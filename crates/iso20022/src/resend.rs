@@ -332,10 +332,12 @@ impl<'a> Resolver<'a> {
                 Resolution::Rejected(id, reason)
             }
             Some(resolution) => resolution,
-            None if instruction.origin.is_flagged && self.records.has_earlier_leader => {
+            // An earlier version cannot keep the flag, by which a delayed original is recognized.
+            None if instruction.origin.is_flagged && self.version < ProtocolVersion::V3 => {
                 Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
-                    "nothing was paid now, because the region's leader runs an earlier release, which \
-                     could also pay a concurrent original; resend the message after the upgrade",
+                    "nothing was paid now, because before protocol version 3 a delayed original with \
+                     other ids would be paid too. If the original has the same UETR and TxId, or \
+                     cannot arrive, resend without the flag",
                 )))
             }
             None => {

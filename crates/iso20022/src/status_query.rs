@@ -195,7 +195,9 @@ impl StatusQuery {
                 (false, Some(_)) => {}
             }
         }
-        let similar = similar.into_iter().max_by_key(|record| is_paid(record));
+        // The record whose outcome contradicts that of the match, or else a paid one.
+        let is_match_paid = matches.first().is_some_and(|record| is_paid(record));
+        let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);
         let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
         let detail = match (&matches[..], mismatch, similar_id) {
             _ if has_repeat || matches.len() > 1 => {
@@ -209,9 +211,17 @@ impl StatusQuery {
             ([record, ..], _, Some(id)) if !is_paid(record) && similar.is_some_and(is_paid) => {
                 &format!("a rejected payment matches, and so does the paid one with ClrSysRef {id}")
             }
+            ([_, ..], _, Some(id)) if is_match_paid && !similar.is_some_and(is_paid) => {
+                &format!("a paid payment matches, and so does the rejected one with ClrSysRef {id}")
+            }
             ([record, ..], ..) if !is_paid(record) && self.may_have_missed_original(record) => {
                 "a rejected payment matches, but a paid one may too; give OrgnlUETR or ClrSysRef"
             }
+            ([record, ..], ..) if self.quotation.has_unverified_date(&record.transfer) => &format!(
+                "the payment with ClrSysRef {} has these ids, but the chain lacks its date; resend \
+                 the message, or omit IntrBkSttlmDt",
+                Uuid::from(record.transfer.id).simple()
+            ),
             ([record, ..], ..) => return Ok(record),
             ([], Some(name), _) => &format!("the payment with this id has another {name}"),
             ([], None, Some(id)) => {
@@ -222,6 +232,10 @@ impl StatusQuery {
             }
             ([], None, None) if self.is_truncated => {
                 "too many payments have one of these ids; give OrgnlUETR or ClrSysRef"
+            }
+            ([], None, None) if self.has_no_key() => {
+                "no payment without UETR and TxId has these ids, so resending one is safe; for any \
+                 other, give OrgnlUETR or OrgnlTxId"
             }
             ([], None, None) => {
                 let detail = "this region has no payment with these ids; resending it is safe";
@@ -235,6 +249,7 @@ impl StatusQuery {
     fn is_repeat(&self, transfer: &Transfer) -> bool {
         let is_sibling = transfer.get_payment().is_some_and(|payment| {
             !payment.has_own_id()
+                && !payment.is_duplicate()
                 && payment
                     .origin
                     .is_some_and(|it| self.message_digests.contains(&it.message_digest))
@@ -244,9 +259,15 @@ impl StatusQuery {
     }
 
     fn may_have_missed_original(&self, record: &TransferRecord) -> bool {
-        let has_no_key = !self.message_digests.is_empty() && self.get_similarity_key().is_none();
-        self.is_truncated
-            || (has_no_key && record.transfer.get_payment().is_some_and(|it| it.is_duplicate()))
+        let instruction_id = self.quotation.ids.instruction_id.as_deref();
+        let is_identified = instruction_id.is_some_and(|id| !is_placeholder(id))
+            && record.transfer.get_payment().is_some_and(|it| !it.is_duplicate());
+        self.is_truncated || (self.has_no_key() && !is_identified)
+    }
+
+    /// Returns whether only `MsgId` identifies the payment, by which none with its own id is found.
+    fn has_no_key(&self) -> bool {
+        !self.message_digests.is_empty() && self.get_similarity_key().is_none()
     }
 }
 

@@ -70,6 +70,17 @@ pub enum PaymentAttribute<'a> {
     /// The `EndToEndId` of a record without UETR, `TxId` and origin, and whether the key is scoped by
     /// the receiving bank. See [`Self::from_end_to_end_id`].
     WithoutOrigin(PaymentType, &'a str, bool),
+    /// The digests of a payment's origin. They find a copy that adds or drops `EndToEndId`.
+    MessageContent {
+        /// See [`PaymentOrigin::message_digest`].
+        message_digest: [u8; 8],
+        /// See [`PaymentOrigin::content_digest`].
+        content_digest: [u8; 8],
+        /// See [`PaymentOrigin::is_flagged`].
+        is_flagged: bool,
+        /// Whether `EndToEndId` is no placeholder.
+        has_end_to_end_id: bool,
+    },
 }
 
 /// Whether a payment has a UETR, and whether it has a `TxId`.
@@ -89,6 +100,11 @@ pub enum SharedId<'a> {
         /// Whether the payment has a UETR.
         has_uetr: bool,
     },
+}
+
+impl SharedId<'_> {
+    /// The `EndToEndId` of a summary that does not have all of it.
+    pub const UNKNOWN_END_TO_END_ID: Self = Self::EndToEnd("");
 }
 
 /// The records to read of one bank.
@@ -141,6 +157,12 @@ impl<'a> PaymentAttribute<'a> {
     pub fn from_end_to_end_id(payment_type: PaymentType, id: &'a str, is_received: bool) -> Self {
         let id = if id.len() > MAX_KEY_ID_BYTES { "" } else { id };
         Self::WithoutOrigin(payment_type, id, is_received)
+    }
+
+    /// Returns [`Self::MessageContent`].
+    pub fn from_origin(origin: PaymentOrigin, has_end_to_end_id: bool) -> Self {
+        let PaymentOrigin { message_digest, content_digest, is_flagged, .. } = origin;
+        Self::MessageContent { message_digest, content_digest, is_flagged, has_end_to_end_id }
     }
 
     /// Returns the key of the payments that have the attribute.
@@ -246,8 +268,20 @@ impl Transfer {
         if payment.uetr.is_none() {
             attributes.push(PaymentAttribute::TransferId(self.id));
         }
+        let origin_without_id = payment.origin.filter(|_| !payment.has_own_id());
+        let create_message_attribute = |origin: PaymentOrigin, receiver| {
+            PaymentAttribute::Message(origin.message_digest, &payment.end_to_end_id, receiver)
+        };
+        attributes.extend(origin_without_id.map(|origin| create_message_attribute(origin, None)));
         if payment.is_duplicate() {
             return attributes.into_iter().map(PaymentAttribute::compute_key).collect();
+        }
+        let has_end_to_end_id = payment.get_end_to_end_id().is_some();
+        attributes
+            .extend(payment.origin.map(|it| PaymentAttribute::from_origin(it, has_end_to_end_id)));
+        if payment.end_to_end_id.is_empty() {
+            let id = SharedId::UNKNOWN_END_TO_END_ID;
+            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
         }
         for id in payment.list_shared_ids() {
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
@@ -274,11 +308,9 @@ impl Transfer {
                 (amount, currency),
             ));
         }
-        if let Some(origin) = payment.origin.filter(|_| !payment.has_own_id()) {
+        if let Some(origin) = origin_without_id {
             attributes.push(PaymentAttribute::Fingerprint(payment.compute_fingerprint(origin)));
-            attributes.extend([None, Some(self.credit_account.bank())].map(|receiver| {
-                PaymentAttribute::Message(origin.message_digest, &payment.end_to_end_id, receiver)
-            }));
+            attributes.push(create_message_attribute(origin, Some(self.credit_account.bank())));
         }
         attributes.into_iter().map(PaymentAttribute::compute_key).collect()
     }

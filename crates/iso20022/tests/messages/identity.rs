@@ -84,7 +84,7 @@ fn a_resend_that_replaces_its_only_id_is_not_paid_again() {
     let resend = add_header(&original.replace("0f8f", "1f8f"), "<PssblDplct>true</PssblDplct>");
     let mut chain = Chain::default();
     for message in [original, resend] {
-        chain.submit_message(&Ledger::new(), &message);
+        chain.submit_message(&crate::resends::create_latest_ledger(), &message);
     }
     assert!(chain.count_settled() < 2, "the resend is paid");
 }

@@ -1,5 +1,7 @@
 //! A status query neither denies nor rejects a payment that may be paid.
 
+use zledger_types::ProtocolVersion;
+
 use crate::chain::Chain;
 use crate::resends::{create_latest_ledger, format_flagged_message, format_payment, list_ledgers};
 use crate::support::{Ledger, format_message};
@@ -26,10 +28,10 @@ fn a_rejected_copy_does_not_answer_for_its_original() {
 }
 
 fn query_after_invalid_payments(ledger: &Ledger, invalid_count: usize) -> String {
-    let (mut chain, valid) = (Chain::default(), format_payment("EndToEndId=NOTPROVIDED"));
+    let (mut chain, valid) = (Chain::default(), format_payment("EndToEndId=E"));
     let payments = [vec![valid.replace("12.50", "0"); invalid_count], vec![valid]].concat();
     chain.submit_message(ledger, &format_message(&payments));
-    chain.answer_query(&format_query("NOTPROVIDED"))
+    chain.answer_query(&format_query("E"))
 }
 
 #[test]
@@ -42,14 +44,15 @@ fn a_payment_is_found_after_unrecorded_ones() {
 
 #[test]
 fn a_version_2_payment_is_found_after_any_number_of_unrecorded_ones() {
-    let valid = [format_payment("EndToEndId=NOTPROVIDED")];
-    let query = format_query("NOTPROVIDED");
+    let (valid, query) = ([format_payment("EndToEndId=E")], format_query("E"));
     for (ledger, history_count) in
         [0, 20].into_iter().flat_map(|count| list_ledgers().map(move |it| (it, count)))
     {
         let mut chain = Chain::default();
         add_history(&mut chain, &ledger, &valid, history_count);
-        assert_eq!(chain.answer_query(&query), "PDNG AG09");
+        // A summary does not show whether its payment had a `TxId`, and so another `MsgId`.
+        let is_similar = ledger.version == ProtocolVersion::V1 && history_count > 0;
+        assert_eq!(chain.answer_query(&query), if is_similar { "PDNG NARR" } else { "PDNG AG09" });
         let invalid = vec![valid[0].replace("12.50", "0"); 8191];
         chain.submit_message(&ledger, &format_message(&[&invalid[..], &valid].concat()));
         assert_eq!(chain.answer_query(&query), "PDNG NARR");
@@ -70,4 +73,37 @@ fn a_placeholder_does_not_complete_a_query() {
     chain.submit_message(&create_latest_ledger(), &format_message(&[payment]));
     let query = "<OrgnlEndToEndId>E</OrgnlEndToEndId><OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
     assert_eq!(chain.answer_query(query), "PDNG NARR");
+}
+
+#[test]
+fn a_query_by_message_id_does_not_deny_a_payment_with_its_own_id() {
+    for id in ["UETR=1", "TxId=T"] {
+        let payment = format_payment(&format!("InstrId=I EndToEndId=NOTPROVIDED {id}"));
+        let mut chain = Chain::default();
+        chain.submit_message(&create_latest_ledger(), &format_message(&[payment]));
+        let query = format_query("NOTPROVIDED") + "<OrgnlInstrId>I</OrgnlInstrId>";
+        assert_eq!(chain.answer_query(&query), "PDNG NARR", "{id}");
+    }
+}
+
+#[test]
+fn a_query_that_fits_a_paid_and_a_rejected_payment_is_not_answered() {
+    for (end_to_end_id, paid_ids, rejected_ids, expected_statuses) in [
+        ("E", "InstrId=1", "InstrId=2", ["ACSC", "PDNG NARR"]),
+        ("E", "InstrId=1", "InstrId=2 TxId=T", ["ACSC", "PDNG NARR"]),
+        ("NOTPROVIDED", "InstrId=1 TxId=T", "InstrId=2", ["PDNG NARR", "RJCT RC04"]),
+    ] {
+        let [paid, rejected] = [paid_ids, rejected_ids]
+            .map(|ids| format_payment(&format!("EndToEndId={end_to_end_id} {ids}")));
+        let mut chain = Chain::default();
+        for payment in [paid, rejected.replace("CCCCDEFF", "ZZZZDEFF")] {
+            chain.submit_message(&create_latest_ledger(), &format_message(&[payment]));
+        }
+        assert_eq!((chain.count_settled(), chain.records.len()), (1, 2));
+        let query = format_query(end_to_end_id);
+        assert_eq!(chain.answer_query(&query), "PDNG NARR", "{rejected_ids}");
+        let statuses = [1, 2]
+            .map(|id| chain.answer_query(&format!("{query}<OrgnlInstrId>{id}</OrgnlInstrId>")));
+        assert_eq!(statuses, expected_statuses, "{rejected_ids}");
+    }
 }

@@ -249,3 +249,75 @@ fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
         "an unpaid payment is reported as settled"
     );
 }
+
+fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
+    let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt><ChrgBr>");
+    [format_payment(ids).replace("<ChrgBr>", &date)]
+}
+
+#[test]
+fn a_flagged_resend_with_a_renewed_date_is_paid_once() {
+    for (original_ids, resend_ids) in [
+        ("EndToEndId=NOTPROVIDED", "EndToEndId=NOTPROVIDED UETR=1"),
+        ("InstrId=I EndToEndId=E TxId=T-1", "InstrId=I EndToEndId=E TxId=T-2 UETR=1"),
+    ] {
+        for (ledger, message_id) in
+            ["M-1", "M-2"].into_iter().flat_map(|id| list_ledgers().map(move |it| (it, id)))
+        {
+            let mut chain = Chain::default();
+            chain.submit_message(&ledger, &format_message(&format_dated_payment(original_ids, 1)));
+            let resend = format_flagged_message(&format_dated_payment(resend_ids, 2));
+            let resend = resend.replace("M-2", message_id);
+            let status = chain.submit_message(&create_latest_ledger(), &resend);
+            let is_duplicate = match ledger.version {
+                // A summary has no `TxId` that could contradict the resend's.
+                ProtocolVersion::V1 => original_ids.contains("TxId"),
+                version => version >= ProtocolVersion::V3 && message_id == "M-1",
+            };
+            assert_eq!(status, if is_duplicate { "RJCT AM05" } else { "PDNG NARR" }, "{resend}");
+        }
+    }
+}
+
+#[test]
+fn a_flagged_resend_that_adds_or_drops_its_end_to_end_id_is_paid_once() {
+    for [original, resend] in [["NOTPROVIDED", "E"], ["E", "NOTPROVIDED"]] {
+        let original = format_message(&[format_payment(&format!("EndToEndId={original}"))]);
+        let payment = format_payment(&format!("EndToEndId={resend} UETR=1"));
+        let resend = format_flagged_message(&[payment]).replace("M-2", "M-1");
+        let distinct = resend.replace("Erika", "Max").replace("00000001", "00000002");
+        for messages in [[&original, &resend], [&resend, &original]] {
+            let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+            assert_eq!(messages.map(|it| chain.submit_message(&ledger, it)), ["ACSC", "PDNG NARR"]);
+        }
+        let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+        assert_eq!([&original, &distinct].map(|it| chain.submit_message(&ledger, it)), ["ACSC"; 2]);
+    }
+}
+
+#[test]
+fn a_flagged_resend_that_overtakes_its_original_is_paid_once_at_every_version() {
+    for ids in [["", "UETR=1"], ["TxId=T UETR=1", "TxId=T UETR=2"], ["TxId=T-1", "TxId=T-2"]] {
+        let [original, resend] = ids.map(|ids| [format_payment(&format!("EndToEndId=E {ids}"))]);
+        for ledger in list_ledgers() {
+            let mut chain = Chain::default();
+            chain.submit_message(&ledger, &format_flagged_message(&resend));
+            chain.submit_message(&ledger, &format_message(&original));
+            assert_eq!(chain.count_settled(), 1, "{} {ids:?}", ledger.version);
+        }
+    }
+}
+
+#[test]
+fn an_original_is_not_paid_after_its_flagged_resend_was_rejected() {
+    for ids in [["", "UETR=1"], ["TxId=T UETR=1", "TxId=T"], ["TxId=T UETR=1", "TxId=T UETR=2"]] {
+        let [original, resend] = ids.map(|ids| [format_payment(&format!("EndToEndId=E {ids}"))]);
+        let ledger = create_latest_ledger();
+        let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
+        assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&resend)), "RJCT AM04");
+        chain.max_settled_count = None;
+        let original = format_message(&original);
+        assert_eq!(chain.submit_message(&ledger, &original), "PDNG NARR", "{ids:?}");
+        assert_eq!(chain.submit_message(&ledger, &original.replace("Erika", "Max")), "ACSC");
+    }
+}

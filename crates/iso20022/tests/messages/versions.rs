@@ -320,3 +320,22 @@ fn a_payment_is_not_paid_after_an_incomplete_search() {
     assert_eq!(chain.submit_message(&ledger, &format_message(&payments)), ["ACSC"; 17].join(", "));
     assert_eq!(chain.count_settled(), 258 * 17);
 }
+
+#[test]
+fn a_payment_whose_id_release_0_1_has_shortened_is_not_paid_again_under_another_uetr() {
+    let long_id = "\u{20ac}".repeat(35);
+    let message = edit_message(&[("E-1", &long_id)]);
+    let rejection =
+        create_version_1_ledger().create_transfer(&parse_instruction(&message).unwrap());
+    let fields = rejection.get_reference_text().unwrap().replace(" rejected=FF01", "");
+    let mut chain = Chain::default();
+    chain.record_transfer(Transfer {
+        reference: Some(format!("{}{fields}", &long_id[..63]).into()),
+        ..Ledger::new().create_transfer(&parse_instruction(&message).unwrap())
+    });
+    let flagged = message.replace("</GrpHdr>", "<PssblDplct>1</PssblDplct></GrpHdr>");
+    let resend = flagged.replace("0f8f", "1f8f");
+    let distinct = flagged.replace("0f8f", "2f8f").replace("Erika", "Max");
+    let statuses = [resend, distinct].map(|it| chain.submit_message(&create_latest_ledger(), &it));
+    assert_eq!(statuses, ["RJCT AM05", "ACSC"]);
+}

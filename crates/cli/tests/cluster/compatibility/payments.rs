@@ -71,11 +71,18 @@ async fn statement_of_a_version_1_payment_is_that_of_release_0_1() {
 #[tokio::test]
 async fn payment_of_release_0_2_0_is_not_paid_again_under_another_uetr() {
     let cluster = start_set("0.2.0", |_| ()).await;
-    for (amount, expected) in [(10, "RJCT AM05"), (11, "ACSC")] {
+    let [resend, distinct] = [10, 11].map(|amount| {
         let message = format_message(&[&Payment::new("sg:1:9", "sg:4:1200", amount)]);
-        let message = message.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>");
-        assert_eq!(send_message(cluster.get_client("bank-1"), message).await.unwrap(), [expected]);
-    }
+        message.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>")
+    });
+    assert_eq!(submit_text(&cluster, &resend).await, "RJCT AM05");
+    assert_eq!(submit_text(&cluster, &distinct).await, "PDNG NARR");
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    wait_until("every region has activated version 3", async || {
+        run_command(cluster.get_directory(), "admin activate-version 3").await.status.success()
+    })
+    .await;
+    assert_eq!(submit_text(&cluster, &distinct).await, "ACSC");
 }
 
 #[tokio::test]
@@ -92,7 +99,7 @@ async fn version_2_payment_without_ids_is_found_at_the_last_index_of_its_message
         )
     };
     // The first `EndToEndId` has few records, and the second too many to read.
-    for (end_to_end_id, history_count) in [("RARE", 1), ("NOTPROVIDED", 10)] {
+    for (end_to_end_id, history_count) in [("RARE", 1), ("COMMON", 10)] {
         let [invalid, valid] = [0, 1].map(|amount| format_transaction(end_to_end_id, amount));
         submit_text(&cluster, &format_group("H", &vec![&*valid; history_count])).await;
         let original = [vec![&*invalid; 8191], vec![&*valid]].concat();
