@@ -223,6 +223,7 @@ type paymentWithOrigin struct {
 	ContentDigest [8]byte
 	SettlementDay *uint32
 	IsFlagged     bool
+	SiblingCount  uint16
 }
 
 type payment struct {

@@ -28,8 +28,9 @@ use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
 const EXTRA_ID_BUDGET: usize = 4096;
 const EXTRA_ID_COUNTS: [usize; 2] = [4, 256];
 
-/// The transfer id of a payment, and its [`Instruction::sibling_ids`].
-type AssignedIds = (TransferId, Option<Arc<[TransferId]>>);
+/// The transfer id of a payment, its [`Instruction::sibling_ids`], and its
+/// [`PaymentOrigin::sibling_count`].
+type AssignedIds = (TransferId, Option<Arc<[TransferId]>>, u16);
 
 pub(crate) fn read_payments(
     message: &Element,
@@ -86,7 +87,7 @@ fn assign_transfer_ids(
     payment_type: PaymentType,
     message_id: &str,
 ) -> Vec<AssignedIds> {
-    let own_ids = all_ids.iter().map(|ids| Some((ids.derive_transfer_id(payment_type)?, None)));
+    let own_ids = all_ids.iter().map(|ids| Some((ids.derive_transfer_id(payment_type)?, None, 0)));
     let mut assigned_ids: Vec<_> = own_ids.collect();
     let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| assigned_ids[it].is_none()).collect();
     indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
@@ -102,7 +103,7 @@ fn assign_transfer_ids(
         let sequence = IdSequence { payment_type, message_id, end_to_end_id };
         let sibling_ids: Arc<[_]> = sequence.list_ids().take(id_count).collect();
         for (&index, &id) in indexes.iter().zip(&*sibling_ids) {
-            assigned_ids[index] = Some((id, Some(sibling_ids.clone())));
+            assigned_ids[index] = Some((id, Some(sibling_ids.clone()), indexes.len() as u16));
         }
     }
     assigned_ids.into_iter().flatten().collect()
@@ -191,7 +192,7 @@ impl PaymentReader<'_> {
         &self,
         transaction: &Element,
         ids: PaymentIds,
-        (id, sibling_ids): AssignedIds,
+        (id, sibling_ids, sibling_count): AssignedIds,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
         let mut agents =
@@ -237,6 +238,7 @@ impl PaymentReader<'_> {
                     ),
                     settlement_day: date.and_then(parse_day),
                     is_flagged: self.message.duplicate_flag.is_some(),
+                    sibling_count,
                 },
                 fingerprint: Default::default(),
                 content,

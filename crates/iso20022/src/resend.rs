@@ -150,6 +150,7 @@ pub fn resolve_payments(
         claimed_ids: HashSet::new(),
         siblings: Siblings::default(),
         vacated_ids: HashMap::new(),
+        first_unpaid_indexes: HashMap::new(),
         candidates: HashMap::new(),
         transactions: HashMap::new(),
         resent_placeholder_ids: HashSet::new(),
@@ -181,6 +182,8 @@ struct Resolver<'a> {
     siblings: Siblings<'a>,
     /// By the first sibling id: the unused ids of payments that have claimed a sibling's id.
     vacated_ids: HashMap<TransferId, VecDeque<TransferId>>,
+    /// By the first sibling id: the lowest index whose id is not known to have a paid record.
+    first_unpaid_indexes: HashMap<TransferId, usize>,
     /// The unclaimed records of each candidate key, of which at most one exceeds the limit.
     candidates: HashMap<PaymentKey, Vec<&'a TransferRecord>>,
     /// The transfer id and `EndToEndId` of the message's payments that are or may be paid.
@@ -262,9 +265,26 @@ impl<'a> Resolver<'a> {
         let resolution = self.claim_record(record)?;
         let is_unverified = instruction.has_only_instruction_id(&instruction.details)
             && instruction.details.get_instruction_id().is_some();
-        let ambiguous_id = (is_unverified.then_some(record.transfer.id))
+        let is_ambiguous = is_unverified || self.may_be_unpaid_sibling(instruction, record);
+        let ambiguous_id = (is_ambiguous.then_some(record.transfer.id))
             .or_else(|| self.siblings.find_alternative(instruction, record));
         Some(ambiguous_id.map_or(resolution, report_ambiguity))
+    }
+
+    /// Returns whether `instruction` can be another payment of the message of `record`, which is
+    /// unpaid and has moved to that index.
+    fn may_be_unpaid_sibling(
+        &mut self,
+        instruction: &Instruction,
+        record: &TransferRecord,
+    ) -> bool {
+        let origin = record.transfer.get_payment().and_then(|payment| payment.origin);
+        let (Some(origin), Some(ids)) = (origin, &instruction.sibling_ids) else { return false };
+        let first_unpaid_index = self.first_unpaid_indexes.entry(ids[0]).or_insert_with(|| {
+            ids.iter().take_while(|&&id| self.records.get_by_id(id).iter().any(is_paid)).count()
+        });
+        origin.sibling_count != instruction.origin.sibling_count
+            && *first_unpaid_index < usize::from(origin.sibling_count)
     }
 
     /// Withdraws the status of a resend that can also be an omitted payment with another outcome.
@@ -336,8 +356,8 @@ impl<'a> Resolver<'a> {
             None if instruction.origin.is_flagged && self.version < ProtocolVersion::V3 => {
                 Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
                     "nothing was paid now, because before protocol version 3 a delayed original with \
-                     other ids would be paid too. If the original has the same UETR and TxId, or \
-                     cannot arrive, resend without the flag",
+                     other ids would be paid too. Resend after its activation, or now without the \
+                     flag if the original has the same UETR and TxId or cannot arrive",
                 )))
             }
             None => {

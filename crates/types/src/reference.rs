@@ -18,7 +18,7 @@ use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, TransferId};
 /// The largest number of characters in an ISO 20022 id.
 pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
 /// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 123;
+pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 126;
 /// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
 const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
 
@@ -79,6 +79,9 @@ pub struct PaymentOrigin {
     pub settlement_day: Option<u32>,
     /// Whether the message was flagged as a possible duplicate, so that its original may follow.
     pub is_flagged: bool,
+    /// Without UETR and `TxId`: the number of such payments with this `EndToEndId` in the message,
+    /// recorded or not. Otherwise 0.
+    pub sibling_count: u16,
 }
 
 /// The parts of a payment that only its summary has.
@@ -296,6 +299,7 @@ mod tests {
                 content_digest: [4; 8],
                 settlement_day: Some(u32::MAX),
                 is_flagged: true,
+                sibling_count: u16::MAX,
             }),
             summary: None,
         };

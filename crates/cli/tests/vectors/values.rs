@@ -103,6 +103,7 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         content_digest: [0xf2; 8],
         settlement_day: Some(20_827),
         is_flagged: true,
+        sibling_count: 300,
     };
     let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
     let references = [

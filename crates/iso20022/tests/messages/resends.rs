@@ -236,14 +236,37 @@ fn an_equal_payment_with_its_own_uetr_and_end_to_end_id_settles_after_a_flagged_
     assert_eq!(chain.submit_message(&ledger, &message), "ACSC");
 }
 
-/// A known issue: it equals a resend of the first payment with a renewed `InstrId`.
 #[test]
-#[should_panic(expected = "an unpaid payment is reported as settled")]
 fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
     let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let [first, second] = ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"].map(format_payment);
-    chain.submit_message(&ledger, &format_message(&[first, second.replace("12.50", "0")]));
-    let status = chain.submit_message(&ledger, &format_message(&[second]));
+    let [first, second, renewed] =
+        [1, 2, 3].map(|id| format_payment(&format!("EndToEndId=E InstrId={id}")));
+    let invalid = second.replace("12.50", "0");
+    for (payments, expected_statuses, expected_count) in [
+        (vec![&first, &invalid], "ACSC, RJCT AM01", 1),
+        (vec![&second], "PDNG NARR", 1),
+        (vec![&first], "ACSC", 1),
+        (vec![&renewed, &invalid], "ACSC, RJCT AM01", 1),
+        (vec![&first, &second], "ACSC, ACSC", 2),
+        (vec![&second], "ACSC", 2),
+        (vec![&renewed], "ACSC", 2),
+    ] {
+        let message = format_message(&Vec::from_iter(payments.into_iter().cloned()));
+        let statuses = chain.submit_message(&ledger, &message);
+        assert_eq!((&*statuses, chain.count_settled()), (expected_statuses, expected_count));
+    }
+    let (mut chain, rejected) = (Chain::default(), second.replace("CCCCDEFF", "ZZZZDEFF"));
+    chain.submit_message(&ledger, &format_message(&[first, rejected]));
+    assert_eq!(chain.submit_message(&ledger, &format_message(&[second])), "PDNG NARR");
+}
+
+/// A known issue: it equals a resend with a renewed `InstrId`, whose status every release promises.
+#[test]
+#[should_panic(expected = "an unpaid payment is reported as settled")]
+fn a_payment_that_repeats_a_whole_message_is_told_apart_by_its_instruction_id() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let [_, status] = ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"]
+        .map(|ids| chain.submit_message(&ledger, &format_message(&[format_payment(ids)])));
     assert!(
         status != "ACSC" || chain.count_settled() == 2,
         "an unpaid payment is reported as settled"

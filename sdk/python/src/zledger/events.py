@@ -114,6 +114,7 @@ class EventDecoder:
             _content_digest = reader.read_bytes(8)
             _settlement_day = reader.read_optional(reader.read_integer)
             _is_flagged = reader.read_boolean()
+            _sibling_count = reader.read_integer()
         return end_to_end_id
 
     def _read_rejection_code(self) -> str | None:
