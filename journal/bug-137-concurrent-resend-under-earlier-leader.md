@@ -9,11 +9,14 @@
 **Fix.** No precondition is dropped. The lookup reports such a leader, and a new flagged payment is
 then `PDNG` `NARR`. If the leader changes after the lookup, the message is resolved again.
 
-**Test.** `resends::a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release` needs the
-new field, so it was not run without the fix. The reproduction with a 0.2.0 leader now pays each of
-its 50 pairs once.
+**Tests.** `resends::a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release` fails if the
+payment is not withheld. No test covered the replica's part, so
+`preconditions::conditional_write_is_refused_if_the_leader_turns_out_to_run_an_earlier_release` was added.
+It fails if the follower drops the precondition, and if the lookup does not report the leader. The
+reproduction with a 0.2.0 leader now pays each of its 50 pairs once.
 
-**Cost.** A flagged payment whose original was lost waits for an upgraded leader.
+**Cost.** A flagged payment whose original was lost waits for an upgraded leader, and since
+[bug 179](bug-179-flagged-resend-before-version-3.md) for version 3.
 
 **Limit.** Two concurrent unflagged copies, of which one lacks the UETR, are both paid under such a
 leader. Preventing that would stop every payment with a `TxId` during the upgrade, and the leader

@@ -7,6 +7,7 @@ mod limits;
 mod members;
 mod old_blocks;
 mod other_cluster;
+mod preconditions;
 mod quarantine;
 mod region;
 mod rejoin;
