@@ -14,8 +14,15 @@ another currency. One that does not exist yet, or whose region does not answer, 
 lets a bank open it later and lets the directory change during an outage. Until then its payments are
 rejected. The API itself does not check.
 
+A missing account that would replace another default is refused too: a typing error there turned every
+payment of that bank into a final rejection. A first default may still be missing. Its payments are rejected
+with or without the entry, so the command makes nothing worse, and `bank add` must name it before the bank
+can open any account. An account whose region does not answer cannot be checked, and the command then fails
+for that region, unless `--region` omits it.
+
 `--check` fails for an expired authority. A start only logs an error, since the replicas still accept each
 other.
 
 **Tests.** `unusable_default_account_is_refused_and_a_missing_one_is_reported` and
-`credentials::expired_authority_fails_the_check_but_its_replica_starts` failed before.
+`credentials::expired_authority_fails_the_check_but_its_replica_starts` failed before. The first also fails
+without the refusal of a replacement.

@@ -82,12 +82,12 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
             (identifiers.chain(accounts).collect(), entries)
         }
     };
-    let settlement_accounts = entries.settlement_accounts.clone();
+    let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
     changes.extend(entries.list_changes()?);
     // A new bank has no account yet.
     if !matches!(changes.first(), Some(DirectoryChange::AddBank { .. })) {
         for (currency, id) in &settlement_accounts {
-            check_settlement_account(&administrator, currency, id).await?;
+            check_settlement_account(&administrator, bank, currency, id).await?;
         }
     }
     ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
@@ -132,10 +132,11 @@ impl Entries {
     }
 }
 
-/// Fails for an account that can never be paid in `currency`. A missing one can still be opened, and
-/// the directory must stay changeable while the account's region is cut off.
+/// Fails for an account that can never be paid in `currency`, and for a missing one that would replace
+/// another. The directory must stay changeable while the account's region is cut off.
 async fn check_settlement_account(
     administrator: &Administrator,
+    bank: u16,
     currency: &Currency,
     id: &AccountId,
 ) -> Result<()> {
@@ -148,6 +149,16 @@ async fn check_settlement_account(
             ensure!(status != AccountStatus::Closed, "{id} is closed; nothing was changed");
         }
         Err(error) if error.has_code(ProblemCode::NotFound) => {
+            // A first default rejects no payment that would settle without it.
+            let region = id.split(':').next().unwrap_or_default();
+            let banks = administrator.session.client.get_directory(region).await?.banks;
+            let entry = banks.iter().find(|entry| entry.bank == bank);
+            let current = entry.and_then(|entry| entry.settlement_accounts.get(currency));
+            if let Some(current) = current.filter(|&current| current != id) {
+                bail!(
+                    "{id} does not exist, so open it before it replaces {current}; nothing was changed"
+                );
+            }
             eprintln!(
                 "warning: {id} does not exist yet; payments that use it are rejected until then"
             );

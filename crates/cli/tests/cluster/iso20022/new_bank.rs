@@ -152,4 +152,9 @@ async fn unusable_default_account_is_refused_and_a_missing_one_is_reported() {
     let output = run_command(cluster.get_directory(), &format!("{command} JPY=sg:2:404")).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("sg:2:404 does not exist yet"));
     assert!(output.status.success() && get_directory().await != directory);
+    cluster.run_text(&format!("{command} JPY=sg:2:1")).await;
+    let directory = get_directory().await;
+    let output = cluster.run_failing(&format!("{command} JPY=sg:2:404")).await;
+    assert!(output.contains("open it before it replaces sg:2:1"), "{output}");
+    assert_eq!(get_directory().await, directory);
 }
