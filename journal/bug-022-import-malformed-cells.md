@@ -12,8 +12,10 @@ currency code and symbols without letters, and only behind the number.
 is recognized with any symbol, code or name behind it, and with a sign, symbol, code or
 abbreviation before it.
 
-A file that is cut outside quotation marks in its last cell equals a valid file without a final
-newline, and so cannot be refused.
+A file that is cut outside quotation marks in its last cell equals a valid file without a final line
+end. Both are refused, unless that cell is quoted, ignored or a currency, of which no prefix is valid.
+`imports::file_that_is_cut_inside_an_unquoted_amount_is_refused` was expected to fail, and passes. A
+complete file without a final line end now needs one.
 
 **Tests.** `imports::ambiguous_file_is_named_and_sends_nothing`,
 `imports::unquoted_separator_in_a_row_that_omits_a_cell_is_refused`, and the unit tests of
