@@ -15,7 +15,8 @@ use zledger_types::{Lane, MAX_REGION_COUNT, MAX_REPLICA_COUNT, RegionId, RegionV
 use self::coordinator::Coordinator;
 use self::feed::Feed;
 pub use self::prober::Prober;
-use self::push::{PushReceiver, PushSender};
+pub use self::push::PushReceiver;
+use self::push::PushSender;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::message::{
@@ -33,6 +34,7 @@ pub struct Context<'a> {
     pub config: &'a MirrorConfig,
     /// Indexed by region.
     pub buffers: &'a mut [ChangeBuffer],
+    pub push_receivers: &'a mut BTreeMap<RegionId, PushReceiver>,
     pub outbox: &'a mut Outbox,
     /// Whether a replay has priority over large transfers.
     pub should_defer: bool,
@@ -53,7 +55,7 @@ pub struct Leader {
     coordinator: Coordinator,
     scan_senders: BTreeMap<(RegionId, SessionId), ScanSender>,
     source_ids: SessionId,
-    pushes: BTreeMap<RegionId, (PushSender, PushReceiver)>,
+    push_senders: Vec<PushSender>,
 }
 
 impl Leader {
@@ -62,9 +64,7 @@ impl Leader {
             coordinator: Coordinator::new(config, term),
             scan_senders: BTreeMap::new(),
             source_ids: SessionId { term, sequence: 0 },
-            pushes: (config.iter_origins())
-                .map(|region| (region, (PushSender::new(region), PushReceiver::default())))
-                .collect(),
+            push_senders: config.iter_origins().map(PushSender::new).collect(),
         }
     }
 
@@ -87,7 +87,7 @@ impl Leader {
     }
 
     pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {
-        self.pushes.values_mut().for_each(|(sender, _)| sender.push_delta(context, linked));
+        self.push_senders.iter_mut().for_each(|sender| sender.push_delta(context, linked));
     }
 
     pub fn handle_scan(&mut self, scan: AccountScan) {
@@ -106,7 +106,7 @@ impl Leader {
         match message {
             RegionMessage::Push(_) => {}
             RegionMessage::LinkedPush(linked) => {
-                if let Some((_, receiver)) = self.pushes.get_mut(&from) {
+                if let Some(receiver) = context.push_receivers.get_mut(&from) {
                     receiver.handle_push(linked);
                 }
             }
@@ -151,10 +151,16 @@ impl Leader {
         for sender in self.scan_senders.values_mut() {
             sender.poll(context, checkpointed_height);
         }
-        for (&region, (sender, receiver)) in &mut self.pushes {
-            sender.advance_window(context);
-            if let Some(head) = cut.and_then(|cut| cut.get_head(region)) {
-                receiver.confirm_deltas(head.blocks, &mut context.buffers[region.index()]);
+        self.push_senders.iter_mut().for_each(|sender| sender.advance_window(context));
+        for (&origin, receiver) in context.push_receivers.iter_mut() {
+            let height = cut.map_or(0, |cut| cut.get_height(origin));
+            let pushes = receiver.poll_shared(context.now_ms, height);
+            if !pushes.is_empty() {
+                let message = Message::SharedPushes(origin, pushes);
+                let voters = view.membership.get_current().list_voters();
+                for voter in voters.filter(|&voter| voter != context.config.replica) {
+                    context.outbox.send_to_replica(voter, &message);
+                }
             }
         }
         self.coordinator.poll(context, view);

@@ -21,6 +21,8 @@ pub enum Message {
     Assignment(Assignment),
     /// From one holder to another, which answers only if it can.
     CopyRequest(CopyRequest),
+    /// From a leader to the other voters: pushes of the region that no checkpoint has confirmed.
+    SharedPushes(RegionId, Vec<LinkedDelta>),
 }
 
 impl Format for Message {
@@ -30,6 +32,7 @@ impl Format for Message {
         match self {
             Self::Region(RegionMessage::LinkedPush(_))
             | Self::CopyRequest(_)
+            | Self::SharedPushes(..)
             | Self::Holder(HolderMessage::CopyReply(_)) => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }

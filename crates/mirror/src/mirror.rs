@@ -1,5 +1,6 @@
 //! The actor that runs on every replica, and dispatches to its current roles.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
-use crate::leader::{Context, Leader, Prober};
+use crate::leader::{Context, Leader, Prober, PushReceiver};
 use crate::message::{HolderMessage, LinkedDelta, Message, Outbox};
 use crate::standby::StandbyState;
 use crate::store::Store;
@@ -82,6 +83,7 @@ pub struct Mirror {
     /// Indexed by region. Followers fill their own region's too, in case they become the leader.
     /// Those of other regions contain only changes that a checkpoint covers.
     buffers: Vec<ChangeBuffer>,
+    push_receivers: BTreeMap<RegionId, PushReceiver>,
     /// The block tree at the last call of [`Self::handle_changes`].
     last_seal: Option<TreeHead>,
     prober: Prober,
@@ -103,6 +105,7 @@ impl Mirror {
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
+            push_receivers: config.iter_origins().map(|it| (it, PushReceiver::default())).collect(),
             config,
             disk,
             reader: MirrorReader::default(),
@@ -182,6 +185,11 @@ impl Mirror {
                     self.outbox.send_to_holder(from, HolderMessage::CopyReply(reply));
                 }
             }
+            Ok(Message::SharedPushes(origin, pushes)) => {
+                if let Some(receiver) = self.push_receivers.get_mut(&origin) {
+                    pushes.into_iter().for_each(|linked| receiver.handle_push(linked));
+                }
+            }
             Ok(Message::Assignment(assignment)) => {
                 self.standby.apply_assignment(&assignment, self.config.replica);
             }
@@ -217,6 +225,7 @@ impl Mirror {
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {
+            self.confirm_pushes(&view);
             self.run_as_leader(now, |leader, context| leader.poll(context, &view));
         }
         self.flush_outbox(now, &mut outputs);
@@ -233,12 +242,22 @@ impl Mirror {
         self.buffers.len() > 1
     }
 
+    fn confirm_pushes(&mut self, view: &RegionView) {
+        let Some(checkpoint) = &view.global.latest_checkpoint else { return };
+        for (&origin, receiver) in &mut self.push_receivers {
+            if let Some(head) = checkpoint.cut.get_head(origin) {
+                receiver.confirm_deltas(head.blocks, &mut self.buffers[origin.index()]);
+            }
+        }
+    }
+
     fn run_as_leader(&mut self, now: Now, action: impl FnOnce(&mut Leader, &mut Context)) {
         let Some(leader) = &mut self.leader else { return };
         let mut context = Context {
             now_ms: now.monotonic_ms(),
             config: &self.config,
             buffers: &mut self.buffers,
+            push_receivers: &mut self.push_receivers,
             outbox: &mut self.outbox,
             prober: &mut self.prober,
             has_linked_pushes: (self.view.as_ref())

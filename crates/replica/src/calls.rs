@@ -166,6 +166,8 @@ pub enum CallInput {
     Repair(u8, RepairMessage),
     /// Runs slow work for the bank, or drops it if the bank has too much waiting.
     Run(BankId, Box<dyn FnOnce() + Send>),
+    /// Asks for a reply, which shows that the actor is not blocked.
+    Ping(oneshot::Sender<()>),
 }
 
 enum Job {
@@ -276,6 +278,10 @@ impl Actor for CallHost {
             CallInput::Message(message) => message,
             CallInput::Run(bank, work) => {
                 _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+                return Ok(());
+            }
+            CallInput::Ping(reply) => {
+                _ = reply.send(());
                 return Ok(());
             }
             CallInput::Repair(from, message) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
 use zledger_types::{AccountChanges, Command, Hash, RegionId, RegionView};
 
@@ -33,6 +34,8 @@ pub enum MirrorInput {
     ReplicaMessage(u8, Bytes),
     /// A message from the region's leader.
     RegionMessage(RegionId, Bytes),
+    /// Asks for a reply, which shows that the actor is not blocked.
+    Ping(oneshot::Sender<()>),
 }
 
 /// The mirroring actor.
@@ -62,6 +65,7 @@ impl Actor for MirrorHost {
                 mirror.handle_changes(now, changes, root);
                 mirror.handle_view(now, view);
             }
+            MirrorInput::Ping(reply) => _ = reply.send(()),
             MirrorInput::Scan(scan) => mirror.handle_scan(scan),
             MirrorInput::ReplicaMessage(from, payload) => {
                 mirror.handle_replica_message(now, from, payload)

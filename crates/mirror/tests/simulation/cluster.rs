@@ -61,6 +61,7 @@ pub struct Cluster {
     pub now_ms: u64,
     /// The probability that a message is lost, and also that it is duplicated and reordered.
     pub fault_probability: f64,
+    pub are_checkpoints_paused: bool,
     pub wan_bytes: u64,
     /// The rate of each lane of each link. Messages wait in an unbounded queue.
     pub lane_bytes_per_ms: u64,
@@ -152,6 +153,7 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             now_ms: 0,
             fault_probability: 0.0,
+            are_checkpoints_paused: false,
             wan_bytes: 0,
             lane_bytes_per_ms: u64::MAX,
             drained_at_us: BTreeMap::new(),
@@ -284,7 +286,7 @@ impl Cluster {
             let (region, delivery) = entry.remove();
             self.deliver_event(region, delivery);
         }
-        if self.now_ms.is_multiple_of(CHECKPOINT_INTERVAL_MS) {
+        if self.now_ms.is_multiple_of(CHECKPOINT_INTERVAL_MS) && !self.are_checkpoints_paused {
             self.commit_checkpoint();
         }
         for region in 0..self.regions.len() {

@@ -104,3 +104,28 @@ fn replica_that_an_earlier_leader_removes_can_replace_a_holder() {
     }
     assert!(cluster.can_serve(0, 3));
 }
+
+/// The heads from before the cut reach a checkpoint only after the leaders have changed.
+#[test]
+fn connected_regions_advance_after_leader_changes_in_a_total_outage() {
+    for restarted_count in [0, 1, REPLICA_COUNT] {
+        let mut cluster = start_loaded_cluster(&[200; 3]);
+        cluster.are_checkpoints_paused = true;
+        cluster.run_for(1000);
+        cluster.regions.iter_mut().for_each(|region| region.is_cut_off = true);
+        cluster.run_for(300);
+        for replica in 0..restarted_count.max(1) {
+            for region in [0, 1] {
+                cluster.elect_leader(region, (replica + 1) % REPLICA_COUNT);
+                if restarted_count > 0 {
+                    cluster.crash_replica(region, replica);
+                    cluster.start_replica(region, replica);
+                }
+            }
+            run_with_reads(&mut cluster, 4000);
+        }
+        cluster.are_checkpoints_paused = false;
+        cluster.regions[..2].iter_mut().for_each(|region| region.is_cut_off = false);
+        cluster.run_until_current(10_000, &[0, 1]);
+    }
+}

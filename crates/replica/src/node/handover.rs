@@ -18,13 +18,17 @@ pub(crate) use self::fitness::Resource;
 pub use self::fitness::{Fitness, Reachability};
 use self::slow_disk::SlowDiskDetector;
 use super::{Node, NodeMessage, TICK_US};
-use crate::{GatewayInput, PeerMessage, Ports, WanCommand};
+use crate::{CallInput, GatewayInput, MirrorInput, PeerMessage, Ports, WanCommand};
 
 /// A follower counts as stalled if it has not finished the work that was due one interval ago.
 const REPORT_INTERVAL_US: u64 = 500_000;
 /// A leader counts as stalled if its executor or its gateway makes no progress for this long.
 const STALL_TIMEOUT_US: u64 = 5_000_000;
-/// It also does if it needs longer than this to execute the blocks that it inherited.
+/// The same for its mirror and its calls, which wait for the disk in normal operation too. For a
+/// follower the limit is [`STALL_TIMEOUT_US`], so a stall that both share moves nothing.
+const BACKGROUND_STALL_TIMEOUT_US: u64 = 10_000_000;
+/// A leader also counts as stalled if it needs longer than this to execute the blocks that it
+/// inherited.
 const MAX_LEADER_REPLAY_US: u64 = 2_000_000;
 /// The time between two handovers of one replica doubles from the first value to the second.
 const MIN_BACKOFF_US: u64 = 1_000_000;
@@ -53,6 +57,29 @@ struct Follower {
     advantage: Option<(Impairment, u64)>,
 }
 
+/// Measures for how long an actor has not taken its inputs.
+#[derive(Default)]
+struct Ping {
+    /// The awaited reply, and the time of the request.
+    pending: Option<(oneshot::Receiver<()>, u64)>,
+}
+
+impl Ping {
+    fn send_unless_pending(&mut self, now_us: u64, send: impl FnOnce(oneshot::Sender<()>)) {
+        if self.pending.is_none() {
+            let (sender, receiver) = oneshot::channel();
+            self.pending = Some((receiver, now_us));
+            send(sender);
+        }
+    }
+
+    /// Returns the age of the request, unless it has been answered.
+    fn poll_wait_us(&mut self, now_us: u64) -> Option<u64> {
+        self.pending.take_if(|(reply, _)| reply.try_recv() != Ok(None));
+        self.pending.as_ref().map(|(_, time_us)| now_us - time_us)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct HandoverState {
     own: Fitness,
@@ -63,8 +90,8 @@ pub(super) struct HandoverState {
     detector: SlowDiskDetector,
     /// The executed height, and the time since which a committed block has waited at it.
     execution: (u64, u64),
-    /// The gateway's pending reply, and the time of the request.
-    ping: Option<(oneshot::Receiver<()>, u64)>,
+    /// Of the gateway, the mirror and the calls.
+    pings: [Ping; 3],
     reported_commit_index: u64,
     next_report_us: u64,
     next_poll_us: u64,
@@ -74,17 +101,20 @@ pub(super) struct HandoverState {
 
 impl HandoverState {
     fn detect_stall(&mut self, status: &Status, height: u64, now_us: u64) -> bool {
-        self.ping.take_if(|(reply, _)| reply.try_recv() != Ok(None));
+        let [gateway_us, mirror_us, calls_us] =
+            self.pings.each_mut().map(|ping| ping.poll_wait_us(now_us));
+        let background_us = mirror_us.max(calls_us).unwrap_or(0);
         if height != self.execution.0 || height >= status.commit_index {
             self.execution = (height, now_us);
         }
         if !status.is_leader {
-            return self.ping.is_some()
+            return gateway_us.is_some()
+                || background_us >= STALL_TIMEOUT_US
                 || height.min(status.durable_index) < self.reported_commit_index;
         }
-        let ping_time_us = self.ping.as_ref().map_or(now_us, |(_, time_us)| *time_us);
         let is_replaying = height + 1 < status.term_start_index;
-        now_us - ping_time_us.min(self.execution.1) >= STALL_TIMEOUT_US
+        gateway_us.unwrap_or(0).max(now_us - self.execution.1) >= STALL_TIMEOUT_US
+            || background_us >= BACKGROUND_STALL_TIMEOUT_US
             || (is_replaying && now_us - self.term_start_us >= MAX_LEADER_REPLAY_US)
     }
 
@@ -135,7 +165,8 @@ impl Node {
         // After a pause of the whole process, the other actors have yet to run.
         if now_us >= state.next_poll_us + REPORT_INTERVAL_US {
             state.execution.1 = now_us;
-            state.ping.iter_mut().for_each(|(_, time_us)| *time_us = now_us);
+            let pending = state.pings.iter_mut().flat_map(|ping| &mut ping.pending);
+            pending.for_each(|(_, time_us)| *time_us = now_us);
         }
         state.next_poll_us = now_us + TICK_US;
         if state.epoch != (status.term, status.leader) {
@@ -169,11 +200,10 @@ impl Node {
         let (context, state) = (self.context.clone(), &mut self.handover);
         state.next_report_us = now_us + REPORT_INTERVAL_US;
         state.reported_commit_index = status.commit_index;
-        if state.ping.is_none() {
-            let (sender, receiver) = oneshot::channel();
-            state.ping = Some((receiver, now_us));
-            ports.send(GatewayInput::Ping(sender));
-        }
+        let [gateway, mirror, calls] = &mut state.pings;
+        gateway.send_unless_pending(now_us, |reply| ports.send(GatewayInput::Ping(reply)));
+        mirror.send_unless_pending(now_us, |reply| ports.send(MirrorInput::Ping(reply)));
+        calls.send_unless_pending(now_us, |reply| ports.send(CallInput::Ping(reply)));
         let (membership, replica) = (context.get_membership(), context.replica());
         [state.own.disk, state.own.memory] = context.limiter.measure_resources(ports.now());
         state.own.disk.is_short |= context.health.is_low_on_space();

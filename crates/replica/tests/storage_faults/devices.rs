@@ -128,6 +128,21 @@ fn leader_whose_execution_stalls_hands_over_to_a_replica_that_executes() {
 }
 
 #[test]
+fn leader_whose_background_reads_stall_hands_over_to_a_replica_that_reads() {
+    let mut region = Region::create(5, 0);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    for index in [leader, (leader + 1) % 5] {
+        region.machines[index].are_calls_stalled = true;
+    }
+    region.run_for(9000);
+    assert_eq!(region.get_status(leader).term, term);
+    assert_ne!(wait_for_handover(&mut region, leader), (leader + 1) % 5);
+    assert_eq!(region.get_status(leader).term, term + 1);
+    region.send_transfers(8);
+}
+
+#[test]
 fn stopping_leader_avoids_successors_that_are_still_executing() {
     for offset in [1, 2] {
         let mut region = Region::create(3, 0);
