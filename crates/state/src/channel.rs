@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, ChannelView, ClosureState, Currency, Flows, HoldParcel, MAX_PARCEL_SIZE,
-    OutcomeParcel, OutgoingCursors, PeerView, ProtocolVersion, Reason, Refusal, RegionId, Stream,
-    Transfer,
+    CertifiedHead, ChannelSummary, ChannelView, ClosureState, Currency, Flows, HoldParcel,
+    MAX_PARCEL_SIZE, OutcomeParcel, OutgoingCursors, PeerView, ProtocolVersion, Reason, Refusal,
+    RegionId, Stream, Transfer,
 };
 
 use crate::bank_counters::BankCounters;
@@ -190,7 +191,7 @@ impl Channel {
     /// it, or refunds only later ones as undecided.
     pub fn deliver_final_outcomes(
         &mut self,
-        (parcel, skipped_count): (&OutcomeParcel, u64),
+        (final_head, parcel, skipped_count): (&Arc<CertifiedHead>, &OutcomeParcel, u64),
         final_count: Option<u64>,
         books: &mut Books,
         outbox: &impl Outbox,
@@ -208,6 +209,7 @@ impl Channel {
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
+        self.closure.final_head = Some(final_head.clone());
         self.closure.skipped.extend((skipped_count > 0).then_some(cursor..parcel.first_sequence));
         match self.closure.skipped.is_empty() {
             true => self.resolve_holds(parcel, books, outbox),

@@ -253,7 +253,12 @@ impl Ledger {
                 let has_unique_numbers = !relations.has_alarm(relations.region);
                 relations.get_final_channel(&certified.head).map(|(channel, count)| {
                     let count = has_unique_numbers.then_some(count);
-                    channel.deliver_final_outcomes((parcel, *skipped_count), count, books, outbox)
+                    channel.deliver_final_outcomes(
+                        (certified, parcel, *skipped_count),
+                        count,
+                        books,
+                        outbox,
+                    )
                 })
             }
             Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer)).map(|channel| {

@@ -46,6 +46,13 @@ impl RegionView {
         known
     }
 
+    /// Returns the head of each other region that its restore must not lose. A final head replaces
+    /// even a higher one, which is then of a chain that has not survived.
+    pub fn collect_required_heads(&self) -> Cut {
+        let heads = self.channels.iter().zip(self.collect_known_heads().0);
+        Cut(heads.map(|(channel, known)| channel.closure.final_head.clone().or(known)).collect())
+    }
+
     /// Returns this region's head in its latest checkpoint.
     pub fn get_checkpointed_head(&self) -> Option<&Head> {
         self.global.latest_checkpoint.as_ref()?.cut.get_head(self.membership.region)
@@ -129,6 +136,8 @@ pub struct ClosureState {
     pub skipped: Vec<Range<u64>>,
     /// Whether the peer has stated that it holds no transfer that this region has refused.
     pub has_peer_closed: bool,
+    /// The peer's last final head by which this region ended holds, or set `has_peer_closed`.
+    pub final_head: Option<Arc<CertifiedHead>>,
 }
 
 impl ClosureState {

@@ -40,9 +40,10 @@ impl<P: Ports> Service<P> {
         page.map_err(|error| self.report_storage_error(error))
     }
 
-    /// Reads, linearizably, the highest head of each other region in this region's chain.
+    /// Reads, linearizably, the [heads](zledger_types::RegionView::collect_required_heads) of the
+    /// other regions in this region's chain.
     pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
-        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_known_heads())
+        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_required_heads())
             .await
     }
 }

@@ -229,3 +229,29 @@ async fn restarted_region_awaits_no_clock_sample_over_stopped_channels() {
     cluster.run_text(RESUME).await;
     assert!(!cluster.get_newest_status("sg").await.clock.unwrap().is_unconfirmed);
 }
+
+#[tokio::test]
+async fn backup_must_contain_the_final_head_by_which_a_peer_released_a_hold() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    wait_for_checkpoint_of(&cluster, "fra", "fra").await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let transfer = build_transfer("sg:1:1", "fra:1:1", 70);
+    cluster.send_transfer(&transfer).await;
+    back_up(&cluster).await;
+    let height = cluster.get_newest_status("fra").await.height;
+    wait_until("the backup of fra has all that sg has seen", async || {
+        let report = cluster.run_json("backup create backup-fra --region fra").await;
+        report["height"].as_u64() >= Some(height)
+    })
+    .await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.run_json("backup check backup --accept-rollback").await;
+    restore_single_replica(&cluster).await;
+    assert_eq!(cluster.wait_until_final(&transfer).await, (Settled, None));
+    cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
+    assert_refusal(&cluster, "backup check backup-fra", "which is beyond the backup").await;
+}
