@@ -17,8 +17,6 @@ regions that answer disagree.
 `restart_that_the_other_region_contradicts_decides_no_scheduled_payment`; both failed before. The
 checker restarts a region with a small and with a large lead.
 
-**Cost.** After a restart of all its replicas, a cut-off region judges no deadline for 10 s. Other writes
-wait for up to 2 s, and then get a time that is late by the downtime; after a downtime of over a minute
-they wait for all 10 s. Holding every write instead failed six storage tests, which write right after a
-restart. If the only region that answers is behind, the restarted one cannot tell which is right, and
+**Cost.** After a reboot of all its replicas, a cut-off region takes no write for 10 s. Ordering writes
+at a late time meanwhile caused [bug 191](bug-191-transfer-backdated-after-restart.md). If the only region that answers is behind, the restarted one cannot tell which is right, and
 its time pauses.

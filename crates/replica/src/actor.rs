@@ -36,6 +36,11 @@ pub trait Ports {
     /// Reads the clocks.
     fn now(&self) -> Now;
 
+    /// Reads a monotonic clock that continues across processes, until the machine reboots.
+    fn get_uptime_ms(&self) -> u64 {
+        self.now().monotonic_ms()
+    }
+
     /// Queues `effect` without blocking. Effects for one actor arrive in the order sent. One that
     /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);

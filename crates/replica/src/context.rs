@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
     /// Whether writes wait for that verdict.
     pub is_waiting_for_regions: AtomicBool,
+    /// Whether this replica, when it last led, held writes until its clocks were confirmed.
+    pub is_waiting_for_time: AtomicBool,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
     /// The holds and outcomes per second that the pacer allowed when this replica last led.

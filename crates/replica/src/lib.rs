@@ -61,7 +61,7 @@ pub use log_host::{LogHost, Preallocation};
 pub use maintenance::Maintenance;
 pub use message::PeerMessage;
 pub use mirror_host::{MirrorHost, MirrorInput};
-pub use node::{Node, NodeInput, Reachability};
+pub use node::{Leadership, Node, NodeInput, Reachability};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
     LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,

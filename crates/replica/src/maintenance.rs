@@ -16,6 +16,7 @@ use self::drain::DrainTimer;
 use crate::activity::ActivityMaintainer;
 use crate::commit_record::store_commit_index;
 use crate::context::Context;
+use crate::node::clock::TimeRecordWriter;
 use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
 use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
@@ -51,6 +52,7 @@ pub struct Maintenance {
     /// Whether work that can wait yields to the replay of a backlog.
     is_draining: bool,
     stored_commit_index: u64,
+    time_record: TimeRecordWriter,
 }
 
 impl Maintenance {
@@ -61,6 +63,7 @@ impl Maintenance {
             drain_timer: DrainTimer::default(),
             is_draining: false,
             stored_commit_index: 0,
+            time_record: TimeRecordWriter::default(),
             next_scrub_us: 0,
             context,
             disk,
@@ -200,6 +203,7 @@ impl Actor for Maintenance {
         self.observe_view(start_us);
         let is_sync_due = start_us >= self.next_file_sync_us;
         self.record_commit_index(is_sync_due);
+        self.time_record.update_record(&self.context, &*self.disk, ports);
         if is_sync_due {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;

@@ -78,7 +78,9 @@ impl<P: Ports> Replica<P> {
         let (secret, cache_weight) =
             (health.get_identity().index_secret, settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
-        let clock = RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
+        let mut clock =
+            RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
+        clock.load_record(&*disk, &ports);
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
             executed_time_ms: ledger.time_ms().into(),
@@ -116,6 +118,7 @@ impl<P: Ports> Replica<P> {
             consensus_status: Mutex::new(consensus.get_status()),
             head_verdict: Mutex::default(),
             is_waiting_for_regions: false.into(),
+            is_waiting_for_time: false.into(),
             round_trips_ms: Mutex::default(),
             arrival_count: Mutex::default(),
             executed_head: Mutex::default(),

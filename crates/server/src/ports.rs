@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
@@ -118,6 +119,10 @@ impl Ports for ServerPorts {
             monotonic_us: self.0.start.elapsed().as_micros() as u64,
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default().as_millis() as u64
     }
 
     fn send(&self, effect: impl Into<Effect>) {

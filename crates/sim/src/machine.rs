@@ -56,6 +56,7 @@ pub(crate) struct Machine {
     /// Whether the operator has asked for its removal, which may be committed at any later time.
     pub may_be_removed: bool,
     pub clock_offset_ms: i64,
+    booted_at_us: u64,
     pub ports: VirtualPorts,
     pub process: Option<Process>,
 }
@@ -75,6 +76,7 @@ impl Machine {
             is_retired: false,
             may_be_removed: false,
             clock_offset_ms: 0,
+            booted_at_us: 0,
             ports: VirtualPorts::default(),
             process: None,
         };
@@ -106,6 +108,7 @@ impl Machine {
         let started_at_us = self.process.as_ref().map_or(now_us, |process| process.started_at_us);
         let unix_ms = (START_UNIX_MS + now_us / 1000).saturating_add_signed(self.clock_offset_ms);
         self.ports.0.now.set(Now { monotonic_us: now_us - started_at_us, unix_ms });
+        self.ports.0.uptime_ms.set((now_us - self.booted_at_us) / 1000);
     }
 }
 
@@ -179,6 +182,7 @@ impl World {
         machine.set_disk_fault(None);
         machine.disk.crash(self.random.draw_u64());
         machine.ports.0.marker.take();
+        machine.booted_at_us = self.now_us;
         machine.trust = machine.trust.min(Trust::Unverified);
     }
 

@@ -43,6 +43,7 @@ impl Thread {
 #[derive(Default)]
 pub(crate) struct Environment {
     pub now: Cell<Now>,
+    pub uptime_ms: Cell<u64>,
     /// The effects of the current step.
     pub effects: RefCell<Vec<Effect>>,
     pub marker: RefCell<Option<Vec<u8>>>,
@@ -54,6 +55,10 @@ pub(crate) struct VirtualPorts(pub Rc<Environment>);
 impl Ports for VirtualPorts {
     fn now(&self) -> Now {
         self.0.now.get()
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        self.0.uptime_ms.get()
     }
 
     fn send(&self, effect: impl Into<Effect>) {

@@ -15,16 +15,14 @@ use crate::Ports;
 
 /// How long transfers wait for the voters' samples before they are ordered at a paused time.
 const SAMPLING_TIMEOUT_US: u64 = 1_000_000;
-/// How long transfers wait for the other regions before they are ordered at a late time.
-const RESTART_TIMEOUT_MS: u64 = 2000;
-/// They keep waiting if that time is more than this behind the clocks.
-const MAX_RESTART_LAG_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct ClockState {
     next_request_us: u64,
     /// When a round first found no majority of the voters sampled.
     unsampled_since_us: Option<u64>,
+    /// Since when, under any leader, the other regions could have confirmed the clocks.
+    first_confirmation_start_us: Option<u64>,
     /// Since when, under the current leader, the other regions could have confirmed the clocks.
     pub confirmation_start_us: Option<u64>,
     /// The ledger's Unix time at `confirmation_start_us`.
@@ -40,11 +38,10 @@ impl Node {
         let voters: Vec<_> = membership.get_current().list_voters().collect();
         let versions = self.context.peer_versions.list_members(membership.get_current());
         let has_version_1_voter = voters.iter().any(|it| versions[it] == Some(ProtocolVersion::V1));
-        let can_sample_regions = self.can_sample_regions();
+        let peer_count = self.count_clock_peers();
         self.poll_confirmation(now);
         let mut clock = self.context.clock.lock();
-        let request =
-            clock.start_round(voters.clone(), has_version_1_voter, can_sample_regions, now);
+        let request = clock.start_round(voters.clone(), has_version_1_voter, peer_count, now);
         let is_sampled = clock.estimate_time(now).skew_ms.is_some();
         let is_complete = is_sampled && clock.has_reference();
         drop(clock);
@@ -87,11 +84,14 @@ impl Node {
     pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
         let is_waiting = self.poll_confirmation(now);
         let mut status = self.context.clock.lock().estimate_time(now);
+        let restart_time_ms = self.choose_restart_time_ms(status.unix_ms, now);
+        let is_delayed = is_waiting && restart_time_ms.is_none();
+        self.context.is_waiting_for_time.store(is_delayed, Ordering::Relaxed);
         let can_order = match status.source {
             TimeSource::None => status.skew_ms.is_some() || self.has_sampling_timed_out(now),
             TimeSource::Minority => true,
             TimeSource::Majority | TimeSource::OtherRegions if is_waiting => {
-                let earliest_ms = self.choose_restart_time_ms(status.unix_ms, now)?;
+                let earliest_ms = restart_time_ms?;
                 status.bounds = Some(TimeBounds { earliest_ms, ..TimeBounds::UNKNOWN });
                 true
             }
@@ -118,13 +118,11 @@ impl Node {
     }
 
     /// Returns a time that has surely passed, while nothing confirms the clocks' `unix_ms`. Returns
-    /// `None` if transfers should wait for a better one.
+    /// `None` if they are further ahead, since a transfer could then be booked before it was sent.
     fn choose_restart_time_ms(&self, unix_ms: u64, now: Now) -> Option<u64> {
         let waited_ms = now.monotonic_us.saturating_sub(self.clock.confirmation_start_us?) / 1000;
         let passed_ms = unix_ms.min(self.clock.initial_ledger_ms + waited_ms);
-        let max_lag_ms =
-            if waited_ms < RESTART_TIMEOUT_MS { CLOCK_TOLERANCE_MS } else { MAX_RESTART_LAG_MS };
-        (unix_ms - passed_ms <= max_lag_ms).then_some(passed_ms)
+        (unix_ms - passed_ms <= CLOCK_TOLERANCE_MS).then_some(passed_ms)
     }
 
     fn has_sampling_timed_out(&mut self, now: Now) -> bool {
@@ -132,17 +130,14 @@ impl Node {
         now.monotonic_us >= since_us + SAMPLING_TIMEOUT_US
     }
 
-    fn can_sample_regions(&self) -> bool {
-        self.context.genesis.regions().len() > 1
-            && self.context.history.get_view().administration.protocol_version > ProtocolVersion::V1
-    }
-
-    /// No clock sample crosses a channel that an alarm has stopped.
-    fn has_unstopped_peer(&self) -> bool {
+    /// Returns how many regions can answer. No clock sample crosses a channel that an alarm has stopped.
+    fn count_clock_peers(&self) -> usize {
         let (view, own_region) = (self.context.history.get_view(), self.context.region());
         let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
-        !has_alarm(own_region)
-            && self.context.genesis.region_ids().any(|it| it != own_region && !has_alarm(it))
+        if view.administration.protocol_version == ProtocolVersion::V1 || has_alarm(own_region) {
+            return 0;
+        }
+        self.context.genesis.region_ids().filter(|&it| it != own_region && !has_alarm(it)).count()
     }
 
     /// After a restart of the whole region, a long outage looks like clocks that came up wrong.
@@ -151,17 +146,28 @@ impl Node {
         if self.context.clock.lock().has_reference() {
             return false;
         }
+        if self.epoch.1.is_some() && self.context.is_execution_confirmed() {
+            self.clock.first_confirmation_start_us.get_or_insert(now.monotonic_us);
+        }
         let Some(timeout_us) = self.get_confirmation_timeout_us() else { return true };
+        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
         if self.clock.confirmation_start_us.is_none() {
-            self.clock.initial_ledger_ms =
-                get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+            self.clock.initial_ledger_ms = ledger_ms;
         }
         let start_us = *self.clock.confirmation_start_us.get_or_insert(now.monotonic_us);
-        let is_waiting = now.monotonic_us < start_us + timeout_us;
-        if !is_waiting {
-            self.context.clock.lock().accept_clocks(now);
+        let first_start_us = *self.clock.first_confirmation_start_us.get_or_insert(start_us);
+        let mut clock = self.context.clock.lock();
+        if timeout_us > 0 {
+            clock.compare_with_disk(ledger_ms, now);
         }
-        is_waiting
+        // A new leader does not repeat the wait, but connects to the regions before it accepts clocks.
+        let is_connecting = now.monotonic_us < start_us + timeout_us.min(CONFIRMATION_TIMEOUT_US);
+        let is_waiting = now.monotonic_us < first_start_us + timeout_us
+            || (is_connecting && !clock.is_contradicted(now));
+        if !is_waiting {
+            clock.accept_clocks(now);
+        }
+        is_waiting && !clock.has_reference()
     }
 
     /// Returns `None` if this replica may not end the wait for the other regions yet.
@@ -172,7 +178,7 @@ impl Node {
         let can_be_confirmed = match &self.leader_state {
             Some(_) if is_new_chain || context.genesis.regions().len() == 1 => false,
             Some((it, _)) if context.history.get_height() < it.start_height => return None,
-            Some(_) => self.can_sample_regions() && self.has_unstopped_peer(),
+            Some(_) => self.count_clock_peers() > 0,
             // A follower gets the reference from its leader, unless that runs an earlier release.
             None => match context.peer_versions.get_version(self.epoch.1?)? {
                 ProtocolVersion::V1 => false,

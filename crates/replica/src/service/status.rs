@@ -140,6 +140,11 @@ impl<P: Ports> Service<P> {
             _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
+            _ if consensus.is_leader
+                && self.context.is_waiting_for_time.load(Ordering::Relaxed) =>
+            {
+                Some("the other regions to confirm its region's time".to_owned())
+            }
             _ if !self.context.is_execution_confirmed() => Some(
                 "a certified head that confirms its stored state, and its peers' accounts"
                     .to_owned(),

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    Actor, DiskOrigin, Effect, NodeInput, Ports, Recovery, Replica, ReplicaConfig, Service,
-    Settings, format_directory,
+    Actor, DiskOrigin, Effect, GatewayInput, Leadership, NodeInput, Ports, Recovery, Replica,
+    ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::{
@@ -27,6 +27,9 @@ pub const LOG_OPTIONS: LogOptions =
 #[derive(Clone, Default)]
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
+    booted_at_us: Rc<Cell<u64>>,
+    pub clock_offset_ms: Rc<Cell<i64>>,
+    pub leadership: Rc<Cell<Option<Leadership>>>,
     effects: Rc<RefCell<Vec<Effect>>>,
     pub marker: Rc<RefCell<Option<Vec<u8>>>>,
 }
@@ -41,11 +44,20 @@ impl Ports for TestPorts {
     }
 
     fn now(&self) -> Now {
-        Now { monotonic_us: self.now_us.get(), unix_ms: self.now_us.get() / 1000 }
+        let unix_ms = (self.now_us.get() / 1000).saturating_add_signed(self.clock_offset_ms.get());
+        Now { monotonic_us: self.now_us.get(), unix_ms }
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        (self.now_us.get() - self.booted_at_us.get()) / 1000
     }
 
     fn send(&self, effect: impl Into<Effect>) {
-        self.effects.borrow_mut().push(effect.into());
+        let effect = effect.into();
+        if let Effect::Gateway(GatewayInput::Leadership(leadership)) = effect {
+            self.leadership.set(leadership);
+        }
+        self.effects.borrow_mut().push(effect);
     }
 
     fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
@@ -209,11 +221,12 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-    /// Drops the unsynced writes and the marker.
+    /// Drops the unsynced writes and the marker, and resets the uptime.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
         self.machines[index].ports.marker.take();
+        self.machines[index].ports.booted_at_us.set(self.now_us.get());
     }
 
     pub fn get_service(&self, index: usize) -> Service<TestPorts> {

@@ -1,5 +1,7 @@
 //! A region that resumes without a proven quorum, while the other region is unreachable.
 
+mod clocks;
+
 use zledger_consensus::LogSource;
 use zledger_storage::{Log, MemoryDisk};
 use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};

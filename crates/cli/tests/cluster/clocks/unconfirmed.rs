@@ -9,6 +9,8 @@ use crate::iso20022::payment::send_message;
 
 /// How long a request that must not be decided is resent.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a restarted region waits for the others before it accepts its clocks.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl SteppedCluster {
     /// Restarts the only replica of `sg` with its clock at `offset_seconds`.
@@ -107,6 +109,36 @@ async fn step_during_an_outage_moves_no_time_even_after_a_rolling_restart() {
     cluster.check_undecided(&replicas[0], &request).await;
     cluster.set_region_offset("sg", 0);
     assert_outcome(&cluster.send_transfer(&request).await, OutcomeStatus::Settled, None);
+}
+
+/// Kills `fra` once it has contradicted the clock of `sg`, and restarts `sg` with that clock.
+async fn check_contradiction_after_restart(offset_seconds: i64, deadline_delay: SignedDuration) {
+    let cluster = SteppedCluster::start(&REGIONS[..2], 1).await;
+    let [replica, other] = [0, 1].map(|index| ReplicaName::new(REGIONS[index], 0));
+    cluster.restart_with_offset(offset_seconds).await;
+    cluster.wait_for_clock(&replica, |it| is_near(it.region_skew_ms, 1000 * offset_seconds)).await;
+    cluster.controller.kill(&other).await.unwrap();
+    let request = build_transfer_with_deadline("sg:1:1", "sg:1:2", deadline_delay);
+    tokio::time::sleep(REFUSAL_TIMEOUT).await;
+    cluster.check_undecided(&replica, &request).await;
+    cluster.restart_with_offset(offset_seconds).await;
+    tokio::time::sleep(CONFIRMATION_TIMEOUT + 2 * REFUSAL_TIMEOUT).await;
+    cluster.check_undecided(&replica, &request).await;
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+
+    cluster.set_region_offset("sg", 0);
+    let status = cluster.send_transfer(&request).await.status;
+    assert_eq!(status == OutcomeStatus::Settled, deadline_delay.is_positive(), "{status:?}");
+}
+
+#[tokio::test]
+async fn contradicted_clock_expires_no_deadline_after_a_restart_in_an_outage() {
+    check_contradiction_after_restart(STEP_SECONDS, HOUR).await;
+}
+
+#[tokio::test]
+async fn contradicted_clock_settles_no_expired_transfer_after_a_restart_in_an_outage() {
+    check_contradiction_after_restart(-STEP_SECONDS, SignedDuration::ZERO).await;
 }
 
 #[tokio::test]

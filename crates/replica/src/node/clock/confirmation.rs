@@ -2,11 +2,13 @@
 //!
 //! The *reference* is the last confirmed time, advanced by the monotonic clock. A time that
 //! continues it is confirmed. Any other is a *step*, which a majority of the regions must confirm.
-//! Voters exchange their references, so only a restart of all of them loses it.
+//! Voters exchange their references, so only a restart of all of them loses it, which leaves the
+//! [`record`](super::record). A reference that no other region has had ends when they contradict it.
 
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
 
 use super::RegionClock;
+use super::record::RESTORED_SAMPLE_KEY;
 use super::rounds::MAX_VOTER_AGE_MS;
 use super::sample::{Reading, Sample, find_median};
 use super::step_filter::STEP_DELAY_MS;
@@ -25,7 +27,7 @@ impl RegionClock {
 
     /// Takes the clocks' time as the reference if there is none, unless a region contradicts it.
     pub fn accept_clocks(&mut self, now: Now) {
-        if !self.has_reference() && !self.is_contradicted() {
+        if !self.has_reference() && !self.is_contradicted(now) {
             let (_, agreed) = self.read_clocks(now);
             self.reference = agreed.map(|it| Sample::new(it, 0, 0, now.monotonic_ms()));
         }
@@ -35,6 +37,7 @@ impl RegionClock {
     pub(super) fn update_reference(&mut self, now: Now) {
         let create_sample = |reading| Sample::new(reading, 0, 0, now.monotonic_ms());
         let (reference, (_, agreed)) = (self.read_reference(now), self.read_clocks(now));
+        self.reference.take_if(|_| reference.is_none());
         let stepped = agreed.filter(|it| !reference.is_some_and(|other| it.is_near(other)));
         self.step.take_if(|step| {
             !stepped.is_some_and(|it| it.is_near(step.first_sample.get_reading(now.monotonic_ms())))
@@ -43,13 +46,19 @@ impl RegionClock {
             let (regions, first_sample) = (self.read_last_regions(now), create_sample(stepped));
             let step = self.step.get_or_insert(Step { first_sample, is_contradicted: false });
             if !regions.is_empty() {
-                let opponent_count = regions.iter().filter(|it| !it.is_near(stepped)).count();
-                step.is_contradicted = 2 * opponent_count > regions.len();
+                step.is_contradicted = is_opposed(stepped, &regions);
             }
         }
         let confirmed = agreed.and_then(|it| self.find_confirmed_time(it, reference, now));
+        // As the reference, a later time of most regions bounds the time in an outage too.
+        let later = agreed.and_then(|it| self.find_later_global_time(it, now));
+        let confirmed = confirmed.map(|it| later.unwrap_or(it));
         self.reference =
             confirmed.map(create_sample).or(self.reference).or(reference.map(create_sample));
+        self.is_witnessed = self.reference.is_some_and(|own| {
+            let own = own.get_reading(now.monotonic_ms());
+            self.is_witnessed || self.read_regions(now).iter().any(|it| it.is_near(own))
+        });
     }
 
     /// Corrects `status`, whose time is that of `agreed`, unless that is confirmed.
@@ -66,15 +75,14 @@ impl RegionClock {
                 if !confirmed.is_near(agreed) {
                     (unix_ms, source) = (confirmed.earliest_ms, TimeSource::OtherRegions);
                 }
-                let global = self.find_global_time(agreed, now);
-                global.filter(|it| it.is_ahead_of(agreed)).map(|it| find_bounds(unix_ms, [it]))
+                self.find_later_global_time(agreed, now).map(|it| find_bounds(unix_ms, [it]))
             }
             (None, Some(reference)) => {
                 let bounds = find_bounds(unix_ms, [agreed, reference]);
                 unix_ms = bounds.earliest_ms;
                 Some(bounds)
             }
-            (None, None) if self.is_contradicted() => {
+            (None, None) if self.is_contradicted(now) => {
                 Some(find_bounds(unix_ms, self.read_last_regions(now)))
             }
             (None, None) => Some(TimeBounds::UNKNOWN),
@@ -95,8 +103,16 @@ impl RegionClock {
         })
     }
 
-    fn is_contradicted(&self) -> bool {
-        self.step.as_ref().is_some_and(|step| step.is_contradicted)
+    /// Without a peer, nothing else could end a contradiction, so it then expires like a step.
+    pub fn is_contradicted(&self, now: Now) -> bool {
+        self.step.as_ref().is_some_and(|step| {
+            let age_ms = step.first_sample.get_age_ms(now.monotonic_ms());
+            step.is_contradicted && (self.peer_count > 0 || age_ms < STEP_DELAY_MS)
+        })
+    }
+
+    fn find_later_global_time(&self, agreed: Reading, now: Now) -> Option<Reading> {
+        self.find_global_time(agreed, now).filter(|it| it.is_ahead_of(agreed))
     }
 
     /// Returns the time of `agreed` if it is confirmed. Otherwise returns that of `reference`, if it
@@ -108,7 +124,7 @@ impl RegionClock {
         now: Now,
     ) -> Option<Reading> {
         let Some(reference) = reference else {
-            let is_confirmed = self.region_count > 1 && self.has_support(agreed, u64::MAX, now);
+            let is_confirmed = self.peer_count > 0 && self.has_support(agreed, u64::MAX, now);
             return is_confirmed.then_some(agreed);
         };
         if agreed.is_near(reference) {
@@ -116,9 +132,9 @@ impl RegionClock {
         }
         let age_ms =
             self.step.as_ref().map_or(0, |it| it.first_sample.get_age_ms(now.monotonic_ms()));
-        let is_confirmed = match self.can_sample_regions {
-            true => self.has_support(agreed, age_ms, now),
-            false => age_ms >= STEP_DELAY_MS,
+        let is_confirmed = match self.peer_count {
+            0 => age_ms >= STEP_DELAY_MS,
+            _ => self.has_support(agreed, age_ms, now),
         };
         is_confirmed.then_some(agreed).or_else(|| {
             let witness = self.read_regions(now).into_iter().find(|it| it.is_near(reference))?;
@@ -134,24 +150,24 @@ impl RegionClock {
         regions.map_or(adjusted, |it| adjusted.clamp_to(it.extend_to(reference)))
     }
 
-    fn read_last_regions(&self, now: Now) -> Vec<Reading> {
+    pub(super) fn read_last_regions(&self, now: Now) -> Vec<Reading> {
         let samples = self.list_last_region_samples(now);
         samples.map(|(_, sample)| sample.get_reading(now.monotonic_ms())).collect()
     }
 
-    /// Returns whether a majority of the regions has the time `agreed`, in samples younger than
-    /// `max_age_ms`. An older one may be of a wrong time that its region has since corrected.
+    /// Returns whether a majority of this region and its peers has the time `agreed`, in samples
+    /// younger than `max_age_ms`. An older one may be of a time that its region has since corrected.
     fn has_support(&self, agreed: Reading, max_age_ms: u64, now: Now) -> bool {
         let monotonic_ms = now.monotonic_ms();
         let readings = (self.list_region_samples(now))
             .filter(|(_, sample)| sample.get_age_ms(monotonic_ms) < max_age_ms)
             .map(|(_, sample)| sample.get_reading(monotonic_ms))
             .chain(find_median(&mut self.read_voters(now), self.get_majority()));
-        2 * readings.filter(|it| it.is_near(agreed)).count() > self.region_count
+        2 * readings.filter(|it| it.is_near(agreed)).count() > self.peer_count + 1
     }
 
     /// Returns the median of the known references, so that no single monotonic clock decides it.
-    fn read_reference(&self, now: Now) -> Option<Reading> {
+    pub(super) fn read_reference(&self, now: Now) -> Option<Reading> {
         let monotonic_ms = now.monotonic_ms();
         let samples = (self.voters.iter().filter_map(|voter| self.voter_references.get(voter)))
             .filter(|sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
@@ -162,7 +178,25 @@ impl RegionClock {
         // The own one has no network delay, which would accumulate with every exchange.
         let own = self.reference.map(|it| it.get_reading(monotonic_ms));
         Some(own.filter(|it| it.is_near(median)).unwrap_or(median))
+            .filter(|it| !self.is_refuted(*it, now))
     }
+
+    /// Returns whether the sampled regions contradict a `reference` that none of them has had.
+    fn is_refuted(&self, reference: Reading, now: Now) -> bool {
+        if self.is_witnessed || self.peer_count == 0 {
+            return false;
+        }
+        let regions: Vec<_> = (self.list_last_region_samples(now))
+            .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
+            .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
+            .collect();
+        is_opposed(reference, &regions)
+    }
+}
+
+/// Returns whether most of `regions` have another time than `time`.
+fn is_opposed(time: Reading, regions: &[Reading]) -> bool {
+    2 * regions.iter().filter(|it| !it.is_near(time)).count() > regions.len()
 }
 
 /// Returns the narrowest bounds that contain `unix_ms` and `readings`.

@@ -5,6 +5,7 @@
 //! regions agrees on an earlier one, or it lacks [`confirmation`]. See `journal/ledger-time.md`.
 
 mod confirmation;
+mod record;
 mod region_sampler;
 mod rounds;
 mod sample;
@@ -17,6 +18,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
 
+pub(crate) use self::record::TimeRecordWriter;
+use self::record::{RESTORED_SAMPLE_KEY, TimeRecord};
 pub(crate) use self::region_sampler::RegionSampler;
 use self::rounds::Rounds;
 use self::sample::{Reading, Sample, find_median, has_agreement};
@@ -45,7 +48,11 @@ pub enum ClockMessage {
 
 /// See [`ClockMessage::ReferenceReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReferenceReply(ClockReply, Reading);
+pub struct ReferenceReply {
+    reply: ClockReply,
+    reference: Reading,
+    is_witnessed: bool,
+}
 
 /// See [`ClockMessage::Reply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,10 +71,14 @@ pub(crate) struct RegionClock {
     voters: Vec<u8>,
     /// Whether a voter runs a release that answers no request.
     has_version_1_voter: bool,
-    /// Whether there are other regions, and the protocol version lets them compare their times.
-    can_sample_regions: bool,
+    /// The number of other regions with which the protocol version and the alarms allow samples.
+    peer_count: usize,
     rounds: Rounds,
     reference: Option<Sample>,
+    /// Whether another region has had the time of the reference.
+    is_witnessed: bool,
+    /// The previous process's record until it is used, and the uptime at the monotonic time 0.
+    loaded_record: Option<(TimeRecord, u64)>,
     voter_references: BTreeMap<u8, Sample>,
     step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
@@ -81,9 +92,11 @@ impl RegionClock {
             replica,
             voters,
             has_version_1_voter: false,
-            can_sample_regions: region_count > 1,
+            peer_count: region_count - 1,
             rounds: Rounds::default(),
             reference: None,
+            is_witnessed: false,
+            loaded_record: None,
             voter_references: BTreeMap::new(),
             step: None,
             regions: BTreeMap::new(),
@@ -96,11 +109,11 @@ impl RegionClock {
         &mut self,
         voters: Vec<u8>,
         has_version_1_voter: bool,
-        can_sample_regions: bool,
+        peer_count: usize,
         now: Now,
     ) -> ClockMessage {
         (self.voters, self.has_version_1_voter) = (voters, has_version_1_voter);
-        self.can_sample_regions = can_sample_regions;
+        self.peer_count = peer_count;
         self.own_clock.observe(now);
         self.rounds.start_round(self.replica, now);
         self.update_reference(now);
@@ -109,8 +122,11 @@ impl RegionClock {
 
     /// Adds this replica's reference to `reply`, if it has one.
     pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
+        let is_witnessed = self.is_witnessed;
         match self.reference.map(|it| it.get_reading(now.monotonic_ms())) {
-            Some(reference) => ClockMessage::ReferenceReply(ReferenceReply(reply, reference)),
+            Some(reference) => {
+                ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed })
+            }
             None => ClockMessage::Reply(reply),
         }
     }
@@ -127,24 +143,24 @@ impl RegionClock {
 
     /// Answers another region, if this region's voters agree.
     pub fn create_region_reply(&self, requested_at_ms: u64, now: Now) -> Option<ClockReply> {
-        let (mut readings, majority) = (self.read_voters(now), self.get_majority());
-        let reading = find_median(&mut readings, majority)?;
-        let reply = ClockReply { requested_at_ms, reading, regions: Vec::new() };
-        has_agreement(&readings, majority).then_some(reply)
+        let reading = self.read_agreed_median(now)?;
+        Some(ClockReply { requested_at_ms, reading, regions: Vec::new() })
     }
 
     pub fn handle_replica_reply(&mut self, from: u8, message: ClockMessage, now: Now) {
         let (ClockReply { requested_at_ms, reading, regions }, reference) = match message {
             ClockMessage::Request(_) => return,
             ClockMessage::Reply(reply) => (reply, None),
-            ClockMessage::ReferenceReply(ReferenceReply(reply, reference)) => {
-                (reply, Some(reference))
+            ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed }) => {
+                (reply, Some((reference, is_witnessed)))
             }
         };
         if !self.rounds.record_reading(from, reading, requested_at_ms, now) {
             return;
         }
-        if let Some(reference) = reference {
+        if let Some((reference, is_witnessed)) = reference {
+            let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
+            self.is_witnessed |= is_witnessed && own.is_none_or(|it| it.is_near(reference));
             record_sample(&mut self.voter_references, from, (reference, 0), requested_at_ms, now);
         }
         for (region, reading, age_ms) in regions {
@@ -231,6 +247,12 @@ impl RegionClock {
         find_median(&mut readings, majority).map_or(own_ms, |it| select_time(it, own_ms))
     }
 
+    /// Returns the median of the voters' clocks, if a majority of them agrees.
+    fn read_agreed_median(&self, now: Now) -> Option<Reading> {
+        let (mut readings, majority) = (self.read_voters(now), self.get_majority());
+        find_median(&mut readings, majority).filter(|_| has_agreement(&readings, majority))
+    }
+
     fn read_voters(&self, now: Now) -> Vec<Reading> {
         self.rounds.read_voters(&self.voters, now).into_iter().map(|(_, it)| it).collect()
     }
@@ -246,11 +268,15 @@ impl RegionClock {
             .filter(move |(_, sample)| sample.get_age_ms(now.monotonic_ms()) <= MAX_REGION_AGE_MS)
     }
 
-    /// Returns the expired samples if there is neither a current one nor a reference. They confirm
-    /// no time, but still contradict one.
+    /// Returns the expired samples if there is neither a current one nor a witnessed reference. They
+    /// confirm no time, but still contradict one. The restored sample counts only as a last resort.
     fn list_last_region_samples(&self, now: Now) -> impl Iterator<Item = (&RegionId, &Sample)> {
-        let needs_expired = !self.has_reference() && self.list_region_samples(now).next().is_none();
-        self.list_region_samples(now).chain(self.regions.iter().filter(move |_| needs_expired))
+        let needs_expired = !self.is_witnessed && self.list_region_samples(now).next().is_none();
+        let needs_restored = !self.has_reference() && self.regions.len() == 1;
+        let expired = (self.regions.iter()).filter(move |(region, _)| {
+            needs_expired && (needs_restored || **region != RESTORED_SAMPLE_KEY)
+        });
+        self.list_region_samples(now).chain(expired)
     }
 
     fn get_majority(&self) -> usize {

@@ -34,6 +34,14 @@ impl Reading {
         self.earliest_ms.saturating_sub(other.latest_ms) > CLOCK_TOLERANCE_MS
     }
 
+    /// Returns what this clock shows `elapsed_ms` later.
+    pub fn advance(self, elapsed_ms: u64) -> Self {
+        Self {
+            earliest_ms: self.earliest_ms.saturating_add(elapsed_ms),
+            latest_ms: self.latest_ms.saturating_add(elapsed_ms),
+        }
+    }
+
     /// Returns the narrowest bounds that contain these and `other`.
     pub fn extend_to(self, other: Self) -> Self {
         Self {
@@ -75,11 +83,7 @@ impl Sample {
     }
 
     pub fn get_reading(&self, monotonic_ms: u64) -> Reading {
-        let elapsed_ms = monotonic_ms.saturating_sub(self.received_at_ms);
-        Reading {
-            earliest_ms: self.reading.earliest_ms.saturating_add(elapsed_ms),
-            latest_ms: self.reading.latest_ms.saturating_add(elapsed_ms),
-        }
+        self.reading.advance(monotonic_ms.saturating_sub(self.received_at_ms))
     }
 }
 

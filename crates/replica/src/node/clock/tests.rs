@@ -35,8 +35,8 @@ fn send_reply(clock: &mut RegionClock, replica: u8, requested_at_ms: u64, now: N
 
 /// Samples replicas 0 and up, whose clocks have `offsets_ms`, over an instant network.
 fn sample_voters(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) {
-    let (voters, can_sample_regions) = (clock.voters.clone(), clock.region_count > 1);
-    clock.start_round(voters, false, can_sample_regions, create_now(elapsed_ms, offsets_ms[0]));
+    let (voters, peer_count) = (clock.voters.clone(), clock.peer_count);
+    clock.start_round(voters, false, peer_count, create_now(elapsed_ms, offsets_ms[0]));
     for (replica, &offset_ms) in (1..).zip(&offsets_ms[1..]) {
         send_reply(clock, replica, elapsed_ms, create_now(elapsed_ms, offset_ms), 0);
     }
@@ -244,7 +244,7 @@ fn among_version_1_voters_time_advances_and_ignores_a_short_step() {
         (129_000, HOUR_MS, 0),
         (130_000, HOUR_MS, HOUR_MS),
     ] {
-        clock.start_round(vec![0, 1, 2], true, false, create_now(elapsed_ms, offset_ms));
+        clock.start_round(vec![0, 1, 2], true, 0, create_now(elapsed_ms, offset_ms));
         let actual = measure_error(&clock, elapsed_ms, offset_ms);
         assert_eq!(actual, (TimeSource::Minority, expected_ms), "at {elapsed_ms} ms");
     }
@@ -297,6 +297,84 @@ fn contradiction_outlasts_an_outage_and_the_restart_of_a_replica() {
             clock.accept_clocks(create_now(elapsed_ms + 1000, 0));
             assert_eq!(measure_bounds(&clock, elapsed_ms + 1000), None);
         }
+    }
+}
+
+#[test]
+fn later_time_of_most_regions_outlasts_an_outage() {
+    let mut clock = create_confirmed_clock(3);
+    sample_voters(&mut clock, 1000, &[0; 3]);
+    sample_regions(&mut clock, 1000, &[HOUR_MS, HOUR_MS]);
+    let elapsed_ms = 2 * MAX_REGION_AGE_MS;
+    sample_voters(&mut clock, elapsed_ms, &[0; 3]);
+    assert_eq!(measure_bounds(&clock, elapsed_ms), Some([0, HOUR_MS + 100]));
+    sample_regions(&mut clock, elapsed_ms + 1000, &[0]);
+    assert_eq!(measure_bounds(&clock, elapsed_ms + 1200), None);
+}
+
+#[test]
+fn one_region_contradicts_clocks_that_were_accepted_without_a_witness() {
+    for (offset_ms, expected) in [(HOUR_MS, [-100, HOUR_MS]), (-HOUR_MS, [-HOUR_MS, 100])] {
+        let [mut clock, mut isolated] = [(); 2].map(|()| {
+            let mut clock = create_clock(3);
+            sample_voters(&mut clock, 0, &[offset_ms; 3]);
+            clock.accept_clocks(create_now(0, offset_ms));
+            assert_eq!(measure_bounds(&clock, 0), None);
+            clock
+        });
+        sample_regions(&mut clock, 1000, &[0]);
+        assert_eq!(measure_bounds(&clock, 1200), Some(expected));
+        // In a later outage, a voter that has missed the contradiction relays its reference.
+        let (elapsed_ms, now) = (120_000, create_now(120_000, offset_ms));
+        sample_voters(&mut clock, elapsed_ms, &[offset_ms; 3]);
+        sample_voters(&mut isolated, elapsed_ms, &[offset_ms; 3]);
+        let reply = isolated.add_reference(isolated.create_replica_reply(elapsed_ms, now), now);
+        clock.handle_replica_reply(1, reply, now);
+        clock.accept_clocks(now);
+        assert_eq!(measure_bounds(&clock, elapsed_ms), Some(expected));
+    }
+}
+
+#[test]
+fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_relayed() {
+    let (other, mut restarted) = (create_confirmed_clock(3), create_clock(3));
+    let now = create_now(120_000, 0);
+    sample_voters(&mut restarted, 120_000, &[0; 3]);
+    let reply = other.add_reference(other.create_replica_reply(120_000, now), now);
+    restarted.handle_replica_reply(1, reply, now);
+    sample_regions(&mut restarted, 120_000, &[-HOUR_MS]);
+    assert_eq!(measure_bounds(&restarted, 120_200), None);
+}
+
+#[test]
+fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_recorded() {
+    let record = create_confirmed_clock(3).create_record(200, create_now(200, 0)).unwrap();
+    let mut restarted = RegionClock { loaded_record: Some((record, 0)), ..create_clock(3) };
+    sample_voters(&mut restarted, 120_000, &[0; 3]);
+    sample_regions(&mut restarted, 120_000, &[-HOUR_MS]);
+    restarted.compare_with_disk(START_UNIX_MS, create_now(120_200, 0));
+    assert_eq!(measure_bounds(&restarted, 120_200), None);
+}
+
+#[test]
+fn stopped_regions_do_not_count_toward_a_confirmation() {
+    let mut clock = RegionClock::new(4, 0, vec![0], create_now(0, 0));
+    clock.peer_count = 1;
+    sample_voters(&mut clock, 0, &[0]);
+    sample_regions(&mut clock, 0, &[0]);
+    assert_eq!(measure_bounds(&clock, 200), None);
+}
+
+#[test]
+fn contradiction_expires_once_no_peer_can_answer() {
+    let mut clock = create_clock(1);
+    sample_voters(&mut clock, 0, &[0]);
+    sample_regions(&mut clock, 0, &[HOUR_MS]);
+    clock.peer_count = 0;
+    for (elapsed_ms, is_accepted) in [(59_000, false), (61_000, true), (200_000, true)] {
+        sample_voters(&mut clock, elapsed_ms, &[0]);
+        clock.accept_clocks(create_now(elapsed_ms, 0));
+        assert_eq!(measure_bounds(&clock, elapsed_ms).is_none(), is_accepted);
     }
 }
 

@@ -1,0 +1,202 @@
+//! The time of a region that restarts while the other region is unreachable.
+
+use zledger_replica::{NodeInput, Ports, decode_block};
+use zledger_types::{
+    Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, Position, Reason, RegionId, Request,
+    ServiceError, Status,
+};
+
+use super::read_log;
+use crate::damage::remove_files;
+use crate::region::{Region, build_transfer, get_account};
+
+const STEP_MS: i64 = 60_000;
+/// Exceeds an election and the wait for the other regions.
+const RESUMPTION_MS: u64 = 15_000;
+const EXPIRED: Status = Status::Rejected(Reason::DeadlineExpired);
+
+/// Returns a region whose clocks can step back by [`STEP_MS`].
+fn create_region() -> Region {
+    let mut region = Region::create(3, 4);
+    region.run_for(2 * STEP_MS as u64);
+    region
+}
+
+fn get_true_time_ms(region: &Region) -> u64 {
+    region.machines[0].ports.now().monotonic_ms()
+}
+
+fn set_clock_offsets(region: &Region, offset_ms: i64) {
+    region.machines.iter().for_each(|machine| machine.ports.clock_offset_ms.set(offset_ms));
+}
+
+fn reboot_region(region: &mut Region, offset_ms: i64) {
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    set_clock_offsets(region, offset_ms);
+    region.run_for(5000);
+    region.start_all();
+    region.run_for(RESUMPTION_MS);
+}
+
+fn find_leader(region: &Region) -> Option<usize> {
+    let is_leader = |&index: &usize| {
+        region.machines[index].replica.is_some()
+            && region.get_status(index).leader == Some(index as u8)
+    };
+    region.list_indexes().find(is_leader)
+}
+
+/// Submits a new transfer, whose deadline is `delay_ms` after the true time, to the leader.
+fn submit_transfer(
+    region: &mut Region,
+    delay_ms: Option<i64>,
+) -> Result<(Status, Position), ServiceError> {
+    region.wait_until("there is a leader", |region| find_leader(region).is_some());
+    let now_ms = get_true_time_ms(region);
+    let Request::Transfer(mut transfer) = build_transfer(now_ms as usize, get_account(0, 2)) else {
+        panic!("the request is no transfer");
+    };
+    transfer.deadline_ms = delay_ms.map(|it| now_ms.saturating_add_signed(it));
+    Ok(region.submit(find_leader(region).unwrap(), vec![Request::Transfer(transfer)])?[0])
+}
+
+#[track_caller]
+fn assert_undecided(region: &mut Region, delay_ms: i64) {
+    let result = submit_transfer(region, Some(delay_ms));
+    assert!(format!("{result:?}").contains("paused or unconfirmed"), "{result:?}");
+    assert_eq!(submit_transfer(region, None).unwrap().0, Status::Settled);
+}
+
+#[track_caller]
+fn assert_deadlines_decided(region: &mut Region) {
+    assert_eq!(submit_transfer(region, Some(5000)).unwrap().0, Status::Settled);
+    assert_eq!(submit_transfer(region, Some(-5000)).unwrap().0, EXPIRED);
+}
+
+#[test]
+fn transfer_after_a_restart_is_not_booked_before_it_was_sent() {
+    for has_record in [true, false] {
+        let mut region = create_region();
+        region.kill_all();
+        for machine in region.machines.iter().filter(|_| !has_record) {
+            remove_files(&machine.disk, "region-time");
+        }
+        region.run_for(30_000);
+        region.start_all();
+        let (sent_ms, mut errors) = (get_true_time_ms(&region), Vec::new());
+        let position = loop {
+            match submit_transfer(&mut region, None) {
+                Ok((_, position)) => break position,
+                Err(error) => errors.push(error.to_string()),
+            }
+            assert!(get_true_time_ms(&region) < sent_ms + RESUMPTION_MS, "{errors:?}");
+        };
+        let log = read_log(&region.machines[find_leader(&region).unwrap()].disk);
+        let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
+        assert!(time_ms + CLOCK_TOLERANCE_MS >= sent_ms, "sent at {sent_ms}, booked at {time_ms}");
+        assert_eq!(errors.is_empty(), has_record, "{errors:?}");
+        assert!(errors.iter().all(|it| it.contains("to confirm its region's time")), "{errors:?}");
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn clocks_behind_the_last_block_decide_no_deadline() {
+    let mut region = create_region();
+    reboot_region(&mut region, -STEP_MS);
+    assert_undecided(&mut region, -5000);
+    // The clocks pass the last block's time, so the log no longer contradicts them.
+    region.run_for(2 * STEP_MS as u64);
+    assert_undecided(&mut region, -5000);
+    reboot_region(&mut region, -STEP_MS);
+    assert_undecided(&mut region, -5000);
+    set_clock_offsets(&region, 0);
+    region.run_for(2000);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
+fn unconfirmed_step_decides_no_deadline_after_a_reboot_or_a_failover() {
+    for offset_ms in [STEP_MS, -STEP_MS] {
+        let mut region = create_region();
+        set_clock_offsets(&region, offset_ms);
+        region.run_for(2 * STEP_MS as u64);
+        for _ in 0..2 {
+            reboot_region(&mut region, offset_ms);
+            assert_undecided(&mut region, offset_ms / 2);
+        }
+        // The next leader has no record of its own.
+        let leader = region.wait_for_leader();
+        for index in region.list_indexes().filter(|&index| index != leader) {
+            region.kill(index);
+            remove_files(&region.machines[index].disk, "region-time");
+            region.start(index);
+            region.run_for(2000);
+        }
+        region.kill(leader);
+        region.run_for(RESUMPTION_MS);
+        assert_undecided(&mut region, offset_ms / 2);
+        set_clock_offsets(&region, 0);
+        region.run_for(2000);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn clocks_that_were_corrected_while_the_region_was_down_are_accepted() {
+    for (offset_ms, is_rebooted) in [(STEP_MS, true), (STEP_MS, false), (-STEP_MS, false)] {
+        let mut region = create_region();
+        set_clock_offsets(&region, offset_ms);
+        region.run_for(2 * STEP_MS as u64);
+        if is_rebooted {
+            reboot_region(&mut region, 0);
+        } else {
+            region.kill_all();
+            set_clock_offsets(&region, 0);
+            region.start_all();
+        }
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn outdated_record_of_one_replica_delays_no_deadline() {
+    let mut region = create_region();
+    set_clock_offsets(&region, -STEP_MS);
+    region.run_for(5000);
+    let follower = (region.wait_for_leader() + 1) % 3;
+    region.kill(follower);
+    set_clock_offsets(&region, 0);
+    region.run_for(5000);
+    reboot_region(&mut region, 0);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
+fn region_whose_channels_are_stopped_confirms_a_correction_of_its_clocks() {
+    let mut region = create_region();
+    let leader = region.wait_for_leader();
+    let ports = &region.machines[leader].ports;
+    let alarm = Alarm { region: RegionId(1), kind: AlarmKind::Fork, evidence: vec![], proof: None };
+    let command = Command::Control(Control::RaiseAlarm(alarm.into()));
+    ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+    region.run_for(1000);
+    reboot_region(&mut region, -STEP_MS);
+    set_clock_offsets(&region, 0);
+    region.run_for(30_000);
+    assert_undecided(&mut region, -5000);
+    region.run_for(35_000);
+    assert_deadlines_decided(&mut region);
+}
+
+/// A known issue. The region sees the same as after a shorter downtime with correct clocks.
+#[test]
+#[should_panic(expected = "an expired transfer settled")]
+fn clocks_behind_by_less_than_the_downtime_decide_no_deadline() {
+    let mut region = create_region();
+    region.kill_all();
+    region.run_for(2 * STEP_MS as u64);
+    reboot_region(&mut region, -STEP_MS);
+    let result = submit_transfer(&mut region, Some(-5000));
+    assert!(!matches!(result, Ok((Status::Settled, _))), "an expired transfer settled");
+}
