@@ -18,11 +18,22 @@ the last two effects.
 `removal_counts_no_voter_that_has_lost_its_key` and `endorsed_sets_are_readable_while_a_removal_stays_pending`.
 In `geo`: `members::checkpoints_advance_while_any_region_certifies_no_head`.
 
-**What remains.** If a host is destroyed with its key just after a removal is recorded, and the new set has
-no majority without it, cross-region transfers stay held. The old voters have signed the set by then. A
-withdrawal would need a new execution rule, and whoever kept those signatures could prove a fork against
-the next set. It was not built, because it closes only the few round trips before the endorsement: the same
-loss just after it leaves a set of two with one key, which nothing can repair.
+**What cannot be fixed.** If a host is destroyed with its key just after a removal is recorded, and the new
+set has no majority without it, cross-region transfers stay held.
+
+Take the removal of C from {A, B, C}. In any order of its steps, there is a first moment at which a majority's
+signatures of {A, B} exist. They can be copied, so from then on any other successor is a provable fork. B can be
+destroyed at that moment, after every check that it has answered. Each later set and head then needs B's key.
+So an order only moves that moment. These were examined, and none was built:
+
+| Way | Why not |
+|---|---|
+| Sign only after another round of heartbeats, and allow a withdrawal until then | It moves the moment by a few local round trips, and needs a new execution rule |
+| B endorses {A} in advance | Whoever has that signature and A's key can then drop B at any time, so one key controls the region |
+| A and the removed C endorse the next set | A retired key would regain its power, and verifiers could never rule out a second successor |
+
+The loss is one of a majority of the set that the operator asked for, as it would be an hour later. Until the set
+is recorded, the old voters at least keep local transfers going.
 `lost_voter_can_be_removed_while_the_pending_set_needs_it` is expected to fail.
 
 **Cost.** Two more local round trips per step.

@@ -12,4 +12,5 @@ default account.
 rejections debit the default account, if there is one.
 
 **Tests.** `test_rejected_payment_has_accounts_that_openapi_allows` in the Python SDK, and
-`terms::a_rejected_payment_is_recorded_with_the_default_account`.
+`terms::a_rejected_payment_is_recorded_with_the_default_account`. With the earlier pattern restored, the first
+failed on `sg:0:0`. Without the default account, the second failed with `sg:1:0`.

@@ -8,4 +8,5 @@
 
 **Fix.** The text names it, and `--json` prints the problem document.
 
-**Tests.** `remote_read_of_an_absent_account_names_its_checkpoint` in `client_commands.rs`.
+**Tests.** `remote_read_of_an_absent_account_names_its_checkpoint` in `client_commands.rs`. It failed with
+either part of the fix reverted.

@@ -14,6 +14,9 @@ over 120. The cause stays unknown. It may be the same race, but 60 runs cannot e
 
 - **Seed 9101906** failed because the simulator's client kept drawing removed machines. A required job
   that draws one now goes to a voter half of the time.
-- **Seeds 2100695 and 2200546** were not traced. A seed replays only on its own commit.
+- **Seeds 2100695 and 2200546**, the second with `--change-members true`, both fail on commit 715fd5e. In each,
+  the leader refused a forwarded submission at the bank's `disk_space` limit, and ordered the network's
+  duplicate of it 391 or 251 ms later. Both pass on that commit with only d02715a applied, which decides each
+  submission once.
 - **`added_bank_works_in_every_region_under_load`** has had no further repeated runs than those in
   [process-faults](process-faults.md).

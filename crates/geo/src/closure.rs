@@ -149,7 +149,8 @@ impl<S: GatewayStore> Context<'_, S> {
             undecided.push(key);
         }
         let claim = (self.peer, Claim::Undecided(undecided));
-        let answer = ClosureAnswer::new(certified, claim, decisions, self.signer);
+        let signer = (self.signer, &self.view.membership.history);
+        let answer = ClosureAnswer::new(certified, claim, decisions, signer);
         outputs.send(self.peer, Lane::Bulk, &Message::ClosureAnswer(answer.into()));
         Ok(())
     }
@@ -194,7 +195,8 @@ impl Exchange {
             let key_count = std::mem::take(&mut self.next_key_count).clamp(1, MAX_KEY_COUNT);
             let holds = context.read_holds(self.judged_count, key_count)?;
             let query = ClosureQuery::Decisions(holds.iter().map(Transfer::get_key).collect());
-            outputs.send(peer, Lane::Bulk, &Message::ClosureQuery(query));
+            // A session with a replica that only a fork of the member sets lists has no other lane.
+            outputs.send(peer, Lane::Control, &Message::ClosureQuery(query));
         }
         Ok(())
     }
@@ -257,6 +259,7 @@ impl Exchange {
             && (self.judged_count, self.proposed_count) == (counts.sent_count, context.get_cursor())
             && certified.head.channels[peer.index()].count_endings() == counts.resolved_count
         {
+            let signer = (signer, &view.membership.history);
             let answer = ClosureAnswer::new(certified, (peer, Claim::Closed), None, signer);
             outputs.send(peer, Lane::Bulk, &Message::ClosureAnswer(answer.into()));
         }

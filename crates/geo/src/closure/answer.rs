@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    CertifiedHead, EventRangeProof, Genesis, Head, LATEST_HEIGHT, ProtocolVersion, RegionId,
-    ReplicaSignature, RequestKey, Signer,
+    CertifiedHead, EndorsedMemberSet, EventRangeProof, Genesis, Head, LATEST_HEIGHT, MemberHistory,
+    Membership, ProtocolVersion, RegionId, ReplicaSignature, RequestKey, Signer,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub(crate) struct ClosureAnswer {
     pub(super) claim: Claim,
     /// Of the hash of [`FinalHead`], by a voter of the region's latest member set.
     signature: ReplicaSignature,
+    /// The sender's member sets from number 1 on. They fork from the recipient's if it has lost one.
+    sets: Vec<Arc<EndorsedMemberSet>>,
     /// Starts with the decision on the queried transfer after the undecided ones.
     pub(super) decisions: Option<EventRangeProof>,
 }
@@ -57,10 +59,17 @@ impl ClosureAnswer {
         certified: &Arc<CertifiedHead>,
         (recipient, claim): (RegionId, Claim),
         decisions: Option<EventRangeProof>,
-        signer: &Signer,
+        (signer, history): (&Signer, &MemberHistory),
     ) -> Self {
         let digest = FinalHead { head: &certified.head, recipient, claim: &claim }.compute_hash();
-        Self { certified: certified.clone(), claim, signature: signer.sign(digest), decisions }
+        let sets = history.get_chain(signer.region)[1..].to_vec();
+        Self {
+            certified: certified.clone(),
+            claim,
+            signature: signer.sign(digest),
+            sets,
+            decisions,
+        }
     }
 
     /// Returns the number of the holds of `recipient` that `sender` decided, if all is authentic.
@@ -70,13 +79,31 @@ impl ClosureAnswer {
         sender: RegionId,
         recipient: RegionId,
     ) -> Option<u64> {
-        let head = &self.certified.head;
+        let fork = self.verify_fork(genesis, sender).map(|it| genesis.with_member_history(it));
+        let (genesis, head) = (fork.as_ref().unwrap_or(genesis), &self.certified.head);
         let digest = FinalHead { head, recipient, claim: &self.claim }.compute_hash();
         genesis.verify_signature(sender, LATEST_HEIGHT, digest, &self.signature).ok()?;
-        self.certified.verify(genesis).ok()?;
+        // A chain that has lost a set signs with the previous one at any height.
+        self.certified.verify_as_evidence(genesis).ok()?;
         let is_valid = head.region == sender
             && head.is_valid(genesis.regions().len())
             && self.decisions.as_ref().is_none_or(|proof| proof.is_included_in(&head.blocks));
         head.find_final_count(recipient).filter(|_| is_valid)
+    }
+
+    /// Returns the history of `self.sets`, if they fork from the known ones with the endorsement of
+    /// a key of the latest known set. Retired keys alone must not be able to refund a hold.
+    fn verify_fork(&self, genesis: &Genesis, sender: RegionId) -> Option<MemberHistory> {
+        let known = genesis.get_member_history();
+        let mut pairs = self.sets.iter().zip(&known.get_chain(sender)[1..]);
+        let (first, _) = pairs.find(|(sent, known)| sent.set != known.set)?;
+        let digest = first.set.compute_hash();
+        let is_current = |it| genesis.verify_signature(sender, LATEST_HEIGHT, digest, it).is_ok();
+        first.signatures.iter().any(is_current).then_some(())?;
+        let mut history = Membership::new(genesis, sender).history;
+        for endorsed in &self.sets {
+            (endorsed.set.region == sender).then(|| history.insert(endorsed))?.ok()?;
+        }
+        Some(history)
     }
 }

@@ -355,7 +355,8 @@ impl HeadReceiver {
 
     /// Returns whether the head is certified and valid. One that contradicts a known head raises
     /// an alarm but is admitted, since an honest region may already depend on it. One with retired
-    /// keys can raise that alarm too, and is never admitted.
+    /// keys can raise that alarm too, and is admitted only of a stopped region: that may have
+    /// retired them below a lost head, which other regions' cuts keep.
     fn admit_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
         let is_certified = self.certificates.verify_certificate(certified);
         if !is_certified && !self.certificates.has_retired_certificate(certified) {
@@ -369,7 +370,11 @@ impl HeadReceiver {
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
             self.alarms.raise_alarm(alarm);
         }
-        is_certified
+        let is_admitted = is_certified || self.alarms.is_stopped(region);
+        if is_admitted && !is_certified {
+            self.certificates.insert_verified(certified);
+        }
+        is_admitted
     }
 
     /// Stores `dependencies` if they are certified and complete for `head`.

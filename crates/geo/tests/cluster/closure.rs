@@ -42,7 +42,7 @@ fn wait_for_own_alarm(cluster: &mut Cluster) {
     cluster.run_until(10_000, |it| it.regions[FAULTY].view.peers[FAULTY].alarm.is_some());
 }
 
-fn resume_local_writes(cluster: &mut Cluster) {
+pub fn resume_local_writes(cluster: &mut Cluster) {
     resume_region(cluster, FAULTY);
 }
 

@@ -211,6 +211,82 @@ fn rollback_to_before_a_rotation_raises_an_alarm_in_every_region() {
     }
 }
 
+/// The rotation retires the key of the lost head, which every later checkpoint keeps.
+#[test]
+fn rotation_below_a_lost_head_does_not_split_the_checkpoints() {
+    for (is_rotation_first, is_lagging) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start();
+        let backup = Backup::create(&cluster);
+        if is_lagging {
+            cluster.network.isolate_region(1);
+        }
+        cluster.run_with_load(20_000);
+        if is_rotation_first {
+            cluster.network.isolate_region(ORIGIN);
+        }
+        backup.restore(&mut cluster);
+        cluster.run_for(3000);
+        rotate_key(&mut cluster, 101);
+        cluster.run_for(1000);
+        cluster.network.heal_links();
+        cluster.run_until(8000, |cluster| {
+            (0..2).all(|it| get_alarm(cluster, it).is_some() && get_set_number(cluster, it) == 1)
+        });
+        for region in 0..2 {
+            cluster.change_leader(region);
+            cluster.run_for(5000);
+            check_checkpoints_resume(&mut cluster);
+        }
+        assert_eq!([0, 1].map(|it| cluster.regions[it].view.global.base.number), [0, 0]);
+    }
+}
+
+/// Region 0 has a hold for `ORIGIN`, which loses `lost_change`, and rotates its key after the alarm if
+/// `is_rotated`. Returns whether the hold ends.
+fn is_hold_ended_after_lost_set(is_rotated: bool, lost_change: fn(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::start();
+    let backup = Backup::create(&cluster);
+    lost_change(&mut cluster);
+    cluster.run_for(3000);
+    backup.restore(&mut cluster);
+    cluster.regions[ORIGIN].has_keys = true;
+    cluster.submit_transfer(0, ORIGIN);
+    cluster.run_until(8000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    if is_rotated {
+        rotate_key(&mut cluster, 102);
+    }
+    cluster.run_for(10_000);
+    cluster.change_leader(ORIGIN);
+    crate::closure::resume_local_writes(&mut cluster);
+    cluster.run_for(20_000);
+    check_checkpoints_resume(&mut cluster);
+    let peer = &cluster.regions[0].view.peers[ORIGIN];
+    assert_eq!(peer.sent_count, 1);
+    peer.resolved_count == 1
+}
+
+#[test]
+fn final_head_of_a_fork_of_the_sets_ends_a_hold() {
+    assert!(is_hold_ended_after_lost_set(true, |cluster| _ = add_learner(cluster, 1, 101)));
+}
+
+/// The lost set needs two signatures of a head, and the surviving chain has one voter.
+#[test]
+fn final_head_above_a_lost_promotion_ends_a_hold() {
+    assert!(is_hold_ended_after_lost_set(false, |cluster| {
+        add_learner(cluster, 1, 101);
+        cluster.regions[ORIGIN].has_keys = false;
+        change_members(cluster, MemberChange::Promote(1));
+        cluster.run_for(1000);
+    }));
+}
+
+/// Whoever kept the retired keys could sign the same fork.
+#[test]
+fn fork_that_only_retired_keys_endorsed_ends_no_hold() {
+    assert!(!is_hold_ended_after_lost_set(true, |cluster| rotate_key(cluster, 101)));
+}
+
 /// The peers have the set, but no head of the lost blocks.
 #[test]
 fn region_that_lost_its_own_set_raises_an_alarm_about_itself() {

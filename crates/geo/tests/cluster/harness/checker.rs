@@ -84,7 +84,13 @@ impl Checker {
             let first_hash = self.checkpoint_hashes.entry(checkpoint.number).or_insert_with(|| {
                 let genesis =
                     self.genesis.with_member_history(region.view.membership.history.clone());
-                checkpoint.cut.iter().for_each(|head| head.verify(&genesis).unwrap());
+                for certified in checkpoint.cut.iter() {
+                    // A rewritten region can retire its keys below a head that it has lost.
+                    match self.excluded_regions.contains(&certified.head.region.index()) {
+                        true => certified.verify_as_evidence(&genesis).unwrap(),
+                        false => certified.verify(&genesis).unwrap(),
+                    }
+                }
                 hash
             });
             let is_expected = *first_hash == hash || self.is_divergence_allowed;
