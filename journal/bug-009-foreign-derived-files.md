@@ -24,14 +24,23 @@ get the salt only from protocol version 3 on.
 **Tests.** `storage_faults::foreign_files`. The compatibility test no longer requires that the index
 files of a release are kept; it still requires its snapshot, its answers and no finding.
 
-**Not fixed.** A deliberate edit of an index page with a recomputed checksum still hides a transfer,
-and the same holds for the activity index. No value in the directory can show it, because the editor
-can compute that too; it needs a second replica's lookup for every write.
-`index_page_with_a_forged_checksum_hides_no_transfer` is expected to fail.
+**Deliberate edits.** An index page with a recomputed checksum hid a transfer for ever, and the same held
+for the activity index. No value in the directory can show that, but the blocks can, because a certified head
+covers them. The scrub now derives both indexes again (docs/storage.md, Scrub).
+
+- A lookup of each key would cost a random read for each event. So the pass sums a hash of each pair of the
+  verified blocks, under a key that is drawn after the start, and subtracts each pair that a scan of the runs
+  finds. The scan goes by key, so merges and restarts do not disturb it, and it checks that the filter and the
+  directory lead to each pair.
+- Each segment and leaf of the activity index is indexed again, and each higher node is merged again.
+
+The tests are `index_page_with_a_forged_checksum_hides_no_transfer`, which is no longer expected to fail, and
+`verification_finds_edits_with_valid_checksums_in_every_file`. This is detection: until the pass reaches the
+edit, a resend can be paid again, which the auditor's replay then reports. Prevention would need a second
+replica's lookup for every write, or the whole history's hashing before the first answer.
 
 **Cost and limits.** One pass over the history at the upgrade, during which the replica votes but
-does not answer. It was not timed on a large history. An append-only file is identified by its tree
-or its last 16 records or 256 items, so foreign bytes in its middle are found only for blocks and
-index pages. A snapshot of an earlier release is compared with the log alone. The mirror's manifest
+does not answer. It was not timed on a large history. The scrub reads every block and the id index twice, so a
+pass takes up to about twice as long at the same budget; that was not timed either. The mirror's manifest
 names its data directory only from protocol version 3 on; its test is
 `files_of_an_earlier_cluster_with_the_same_trust_root_are_discarded`.

@@ -16,11 +16,17 @@ the checksum.
 
 **Tests.** `snapshot_with_exchanged_balances_is_rebuilt_before_any_answer`.
 
-**Cost and limits.** Two hashes for each account that changes between two seals, and one for each
-account at a start. That was not measured. The sum is no cryptographic commitment, and covers no
-other state of the snapshot. A leader still sends its account changes to the mirrors while its own
-check is pending.
+**Second fix.** The digest also covers the state that no head has: the operators' settings, the members, the
+recorded heads, the global log and the banks' counters. The only voter of a region has no peer to ask, so after
+a start from a snapshot its scrub executes the log again into a second ledger, and compares the digests. Another
+digest is damage. Another header means that the edit has already changed a result, and quarantines the replica,
+because a rebuild would replace what clients were told. The tests are
+`exchanged_balances_of_the_only_voter_are_detected`, which is no longer expected to fail, and
+`snapshot_with_an_edited_counter_of_a_bank_is_rebuilt`.
 
-A region of one voter has no peer to ask, and whoever can edit its directory can also compute any
-local digest. Only executing the whole log at each start would show the edit.
-`exchanged_balances_of_the_only_voter_are_detected` is expected to fail.
+**Cost and limits.** Two hashes for each account that changes between two seals, one for each account at a
+start, and one encoding of the other state at each seal. The only voter holds its accounts and its largest
+backlog in memory a second time until that execution ends, and answers meanwhile. None of this was measured.
+The sum is no cryptographic commitment. It leaves out the spans that locate a bank's oldest open hold, which can
+have 512 items for each bank. Several voters compare nothing before protocol version 3. A leader still sends its
+account changes to the mirrors while its own check is pending.

@@ -21,6 +21,20 @@ compatibility test now allows a derived file's header to change, and still requi
 The script that found the bug expects an answer directly after its copy. That read now gets 503, and a
 retry gets the right balances.
 
-**Cost and limits.** One more read of 32 bytes for each read of a derived file, which was not timed.
-Foreign bytes under a file's own header are still not found. Beside a snapshot of an earlier release,
-the channel and checkpoint files are not compared at the start.
+**Second fix.** Foreign bytes under a file's own header were not found, and beside a snapshot of an earlier
+release the channel and checkpoint files were not compared at the start. A wrong hold parcel would have been
+released or refunded.
+
+- Every start compares the roots of the header, checkpoint, hold and outcome trees with those in the ledger's
+  state. Without a fingerprint it also compares the last item of each such file.
+- Every read of a parcel or a checkpoint proves it against that root.
+- The scrub hashes every record and tree node again, and derives the resolutions, the received outcomes and the
+  [activity index](bug-009-foreign-derived-files.md) from the blocks.
+
+The tests are `foreign_bytes_in_the_middle_of_a_channel_file_are_rebuilt`,
+`foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt` and
+`foreign_channel_files_beside_a_snapshot_without_a_fingerprint_are_not_used`.
+
+**Cost and limits.** One more read of 32 bytes for each read of a derived file, and a hash and an inclusion
+proof for each read of a parcel or a checkpoint. Neither was timed. Foreign bytes in the middle of the activity
+index can misstate a statement until the scrub reaches them.

@@ -17,13 +17,14 @@ use zledger_client::Client;
 use zledger_config::{read_json, write_json};
 use zledger_consensus::Entry;
 use zledger_replica::{create_restore_entry, decode_block};
+use zledger_state::OpenHolds;
 use zledger_types::encoding::Format;
 use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
 
 use crate::archive::{decode_head, decode_member_set};
 use crate::credentials::PeerCredentials;
 use crate::stopped::{list_added_urls, require_stopped};
-use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
+use crate::verify::{ExecutedBackup, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";

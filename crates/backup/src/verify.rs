@@ -3,20 +3,16 @@
 //! A head commits to every event before it, so one valid signature set covers the whole prefix. The
 //! heads come from the manifest and from the checkpoints in the blocks themselves.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use serde::Serialize;
 use zledger_consensus::Configuration;
 use zledger_replica::decode_block;
-use zledger_state::{Execution, Ledger, Outbox};
+use zledger_state::{Execution, Ledger, OpenHolds};
 use zledger_types::encoding::Format;
-use zledger_types::{
-    CertifiedHead, Genesis, Hash, MAX_REGION_COUNT, MemberSet, Membership, RegionId, Stream,
-};
+use zledger_types::{CertifiedHead, Genesis, Hash, MemberSet, Membership};
 
 use crate::archive::decode_head;
 use crate::{Archive, Progress};
@@ -144,40 +140,5 @@ impl HeadMatcher {
             }
         }
         Ok(())
-    }
-}
-
-/// The parcels that execution can still read: for each region, the index of the first, and the list.
-#[derive(Default)]
-pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
-
-impl OpenHolds {
-    fn discard_resolved(&mut self, first_unresolved: &[u64]) {
-        for ((first_index, parcels), &index) in self.0.iter_mut().zip(first_unresolved) {
-            parcels.drain(..(index - *first_index) as usize);
-            *first_index = index;
-        }
-    }
-}
-
-impl Outbox for OpenHolds {
-    fn append_parcel(
-        &mut self,
-        peer: RegionId,
-        stream: Stream,
-        parcel: &[u8],
-        _: Hash,
-    ) -> io::Result<()> {
-        if stream == Stream::Holds {
-            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(parcel));
-        }
-        Ok(())
-    }
-
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let (first_index, parcels) = &self.0[peer.index()];
-        let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
-        let parcel = offset.and_then(|offset| parcels.get(offset as usize)).cloned();
-        parcel.ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
     }
 }

@@ -3,7 +3,8 @@
 //! A certified head has only the sums of the balances, so it confirms no single account. A replica
 //! that starts from a snapshot therefore asks its peers for their digest of all accounts at a seal.
 //! One peer whose own accounts are confirmed decides. After a restart of the whole region there is
-//! none, and a majority of the voters must agree.
+//! none, and a majority of the voters must agree. The digest also covers the other state that a head
+//! lacks, such as the operators' settings. The only voter of a region leaves the check to its scrub.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -118,6 +119,9 @@ impl AccountCheck {
             };
             set.list_voters().filter(agrees).count()
         };
+        if set.list_voters().eq([context.replica()]) {
+            *context.health.unconfirmed_sample.lock() = self.find_sample(height);
+        }
         // Before this version, the peers may be of a release that has no digest.
         let is_supported = view.administration.protocol_version >= ProtocolVersion::V3;
         if !is_supported || count_agreeing(false) >= set.get_majority() {
@@ -137,7 +141,7 @@ fn is_confirmed(context: &Context) -> bool {
 fn conclude_check(is_equal: bool, height: u64, context: &Context) -> io::Result<()> {
     if !is_equal {
         let message = format!(
-            "the accounts from the snapshot differ from those of the peers at height {height}"
+            "the state from the snapshot differs from that of the peers at height {height}"
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }

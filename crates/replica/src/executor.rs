@@ -55,6 +55,12 @@ pub struct Executor {
     account_check: AccountCheck,
 }
 
+/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
+pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
+    is_restored_between(previous_term, entry.term)
+        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+}
+
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
         let outbox = context.history.files.clone();
@@ -99,7 +105,7 @@ impl Executor {
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
         if seal.is_some() {
-            let (height, digest) = (entry.index, self.ledger.get_accounts_digest());
+            let (height, digest) = (entry.index, self.ledger.compute_state_digest());
             self.account_check
                 .record_sample(Sample { height, header_hash, digest }, &self.context)?;
         }
@@ -125,8 +131,7 @@ impl Executor {
         }
         let previous_term =
             previous_term.map_or_else(|| self.context.history.log.get_term(entry.index - 1), Ok)?;
-        let may_follow_loss = is_restored_between(previous_term, entry.term)
-            || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed);
+        let may_follow_loss = may_follow_loss(previous_term, entry);
         if may_follow_loss {
             self.ledger.stop_local_writes();
         }

@@ -14,6 +14,7 @@ use zledger_storage::{Disk, Log};
 use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
 
 use crate::ReplicaConfig;
+use crate::account_check::Sample;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
@@ -86,6 +87,8 @@ pub struct Health {
     pub(crate) scrub_pass_count: AtomicU64,
     /// Makes the executor take a snapshot at the next seal.
     pub(crate) needs_snapshot: AtomicBool,
+    /// A state that rests on a snapshot, and that the scrub must derive again from the log.
+    pub(crate) unconfirmed_sample: Mutex<Option<Sample>>,
 }
 
 impl Health {
@@ -117,6 +120,7 @@ impl Health {
             latest_damage: Mutex::default(),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
+            unconfirmed_sample: Mutex::default(),
         };
         health.repair_identity()?;
         // After a killed process or a failed sync, what was read may be only in the page cache, or

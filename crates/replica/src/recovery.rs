@@ -242,18 +242,26 @@ fn load_derived(
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
+    files.verify_roots(ledger)?;
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
+    files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     let read_block = |height: u64| {
+        if !(1..=ledger.height()).contains(&height) {
+            return Ok(None);
+        }
         let record = files.blocks.records.read(height - 1)?;
         Ok(ExecutedBlock::decode(&log.read_entries(height, height + 1, 0)?[0], &record).ok())
     };
+    if !snapshot.has_fingerprint() {
+        files.verify_last_items(read_block)?;
+    }
     // The headers stay, so that the indexer reports a difference that a rewritten block caused.
     if !snapshot.has_fingerprint() && !files.activity.matches_blocks(height, read_block)? {
         tracing::warn!("the activity index is of another history; building it again");
         let lengths = layout.lengths.without_activity();
         files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
+        files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     }
-    files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     Ok((snapshot, files, index))
 }
 

@@ -13,6 +13,7 @@ mod bank_counters;
 mod bank_report;
 mod books;
 mod channel;
+mod fingerprint;
 mod index;
 mod ledger;
 mod outbox;
@@ -24,7 +25,8 @@ mod snapshot;
 
 pub use accounts::FrozenAccounts;
 pub use bank_report::BankReportDraft;
+pub use fingerprint::TreeHeads;
 pub use ledger::{Execution, Ledger, Seal};
-pub use outbox::{MemoryOutbox, Outbox};
+pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
 pub use results::{BlockResults, CommandResult};
 pub use snapshot::Snapshot;

@@ -48,6 +48,8 @@ type Pair = (u64, u64);
 
 const PAGE_SIZE: usize = 4096;
 const SCRUB_PAGE_COUNT: u64 = 16;
+/// The pairs that one call of [`Index::scan_pairs`] reports, on average.
+const SCAN_PAIR_COUNT: u64 = 16 << 10;
 const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
@@ -284,6 +286,25 @@ impl Index {
         Run::open(&**disk, name, run)?.verify_pages(start..end)?;
         cursor.advance(run.id, end, run.page_count);
         Ok(Some((end - start) * PAGE_SIZE as u64))
+    }
+
+    /// Calls `on_pair` with the durable pairs in a range of keys that starts at `first_key`, and fails
+    /// unless a lookup would find each. Merges between two calls change no result. Returns the number
+    /// of bytes read, and the first key after the range.
+    pub fn scan_pairs(
+        &self,
+        first_key: u64,
+        mut on_pair: impl FnMut(u64, u64),
+    ) -> io::Result<(u64, Option<u64>)> {
+        let version = self.shared.version.load_full();
+        let pair_counts = version.runs.iter().map(|cached| cached.run.pair_count);
+        let step_count = pair_counts.sum::<u64>() / SCAN_PAIR_COUNT + 1;
+        let last_key = first_key.saturating_add(u64::MAX / step_count);
+        let mut page_count = 0;
+        for cached in &version.runs {
+            page_count += cached.run.scan_pairs(first_key..=last_key, &mut on_pair)?;
+        }
+        Ok((page_count * PAGE_SIZE as u64, last_key.checked_add(1)))
     }
 
     /// Returns the handle for the index's background work.

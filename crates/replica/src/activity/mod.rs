@@ -31,6 +31,7 @@ mod tail_check;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod verifier;
 
 use std::io;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub(crate) use self::maintainer::ActivityMaintainer;
 use self::node::Level;
 pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
 use self::tree::{FANOUT, Tree};
+pub(crate) use self::verifier::ActivityVerifier;
 
 /// Starts the name of every file of the index.
 const NAME_PREFIX: &str = "derived-activity";
@@ -58,7 +60,7 @@ type ChannelCounts = [u64; MAX_REGION_COUNT];
 type BalanceChange = (AccountId, i64);
 
 /// The counts from the start of the chain to the end of a segment.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Boundary {
     /// The height of the segment's last block.
     pub height: u64,

@@ -24,6 +24,14 @@ pub(super) struct Posting {
     pub change: i64,
 }
 
+impl Posting {
+    /// Adds what the same account did in other children.
+    pub fn add_posting(&mut self, other: Self) {
+        self.children |= other.children;
+        self.change = self.change.wrapping_add(other.change);
+    }
+}
+
 /// Postings of consecutive accounts that are otherwise equal, as a bulk issuance leaves them.
 #[derive(Serialize, Deserialize)]
 struct Run {
@@ -147,8 +155,13 @@ impl Level {
         if index >= self.last_accounts.len() {
             return Ok(0);
         }
-        self.last_accounts.read(index)?;
-        Ok(self.pages.read(index)?.len() as u64)
+        let (key, bytes) = (self.last_accounts.read(index)?, self.pages.read(index)?);
+        let last_run = Page::decode(&bytes)?.into_runs().last();
+        if last_run.map(|(_, last, _)| last) != Some(u64::from_le_bytes(key)) {
+            let message = format!("page {index} of a {NAME_PREFIX}-level file has another's key");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(bytes.len() as u64)
     }
 
     pub fn find_posting(&self, node: u64, account: AccountId) -> io::Result<Option<Posting>> {
@@ -212,8 +225,7 @@ impl NodeWriter {
     /// Adds postings in the order of their accounts. Those of one account are combined.
     pub fn add_posting(&mut self, posting: Posting) -> io::Result<()> {
         if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
-            pending.children |= posting.children;
-            pending.change = pending.change.wrapping_add(posting.change);
+            pending.add_posting(posting);
             return Ok(());
         }
         self.pending.replace(posting).map_or(Ok(()), |complete| self.append_posting(complete))

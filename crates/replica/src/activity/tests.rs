@@ -9,7 +9,7 @@ use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
-use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
+use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);
@@ -333,6 +333,15 @@ impl Model {
         }
     }
 
+    /// Runs what a pass of the scrub does for the index.
+    fn verify_index(&self) -> std::io::Result<()> {
+        let index = &self.history.files.activity;
+        (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop))?;
+        let mut verifier = ActivityVerifier::new(&self.history);
+        while verifier.verify_next(&self.history)?.is_some() {}
+        Ok(())
+    }
+
     fn run_maintainer(&self, maintainer: &mut ActivityMaintainer, max_step_count: usize) {
         let mut costs = (0..max_step_count).map(|_| maintainer.run_step(&self.history, false));
         costs.any(|cost| cost.unwrap() == 0);
@@ -355,6 +364,7 @@ fn reads_match_the_model_at_any_lag_and_after_restarts() {
         model.check_reads();
     }
     assert_eq!(model.history.files.activity.get_node_counts().len(), 3);
+    model.verify_index().unwrap();
     let history = &model.history;
     let read_block = |height| {
         let block = history.scan_blocks(height..=height).next().unwrap()?;
@@ -398,5 +408,28 @@ fn verification_finds_damage_in_every_file() {
         assert_eq!(verify().unwrap_err().kind(), std::io::ErrorKind::InvalidData, "{name}");
         file.write_at(offset, &byte).unwrap();
         verify().unwrap();
+    }
+}
+
+#[test]
+fn verification_finds_edits_with_valid_checksums_in_every_file() {
+    /// Its exclusive or with any five bytes keeps a CRC-32 over them.
+    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let mut model = Model::new();
+    (0..1600).for_each(|_| model.append_block());
+    model.run_maintainer(&mut ActivityMaintainer::default(), usize::MAX);
+    model.history.files.activity.sync().unwrap();
+    model.verify_index().unwrap();
+    for name in model.disk.list().unwrap().iter().filter(|it| it.starts_with(super::NAME_PREFIX)) {
+        let (file, mut bytes) = (model.disk.open(name).unwrap(), [0; 5]);
+        // These are in the first item, which follows a header of 32 bytes.
+        for offset in if name.contains('.') { 32..36 } else { 34..50 } {
+            file.read_at(offset, &mut bytes).unwrap();
+            let forged: [u8; 5] = std::array::from_fn(|index| bytes[index] ^ CRC_POLYNOMIAL[index]);
+            file.write_at(offset, &forged).unwrap();
+            let kind = model.verify_index().map_err(|error| error.kind());
+            assert_eq!(kind, Err(std::io::ErrorKind::InvalidData), "{name} at {offset}");
+            file.write_at(offset, &bytes).unwrap();
+        }
     }
 }

@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{NodeSource, compute_root, compute_tree_head};
-use zledger_state::Outbox;
+use zledger_merkle::{
+    NodeSource, compute_root, compute_tree_head, hash_leaf, prove_range, verify_range,
+};
+use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, RegionId, Stream};
+use zledger_types::{Hash, OutcomeParcel, RegionId, Stream};
 
-use super::resolutions::Resolutions;
+use super::ExecutedBlock;
+use super::resolutions::{Resolution, Resolutions};
 use crate::activity::ActivityIndex;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
@@ -45,11 +48,18 @@ fn is_append_only_name(name: &str) -> bool {
 pub(crate) struct HashedFile {
     pub records: RecordFile,
     pub tree: TreeFile,
+    name: Arc<str>,
+}
+
+fn report_foreign_item(name: &str, index: u64) -> io::Error {
+    let message = format!("{DERIVED_PREFIX}{name} has data of another history near item {index}");
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
 impl HashedFile {
     fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
         Ok(Self {
+            name: name.into(),
             records: RecordFile::open(
                 disk.clone(),
                 &format!("{DERIVED_PREFIX}{name}"),
@@ -68,6 +78,43 @@ impl HashedFile {
     pub fn append(&self, record: &[u8], leaf: Hash) -> io::Result<()> {
         self.tree.append(leaf)?;
         self.records.append(record)
+    }
+
+    /// Returns the record at `index` of a file whose leaves are the hashes of its records, if it
+    /// leads to the root of the tree, which is in memory.
+    pub fn read_verified_record(&self, index: u64) -> io::Result<Bytes> {
+        let record = self.records.read(index)?;
+        self.verify_leaves(index, &[hash_leaf(&record)])?;
+        Ok(record)
+    }
+
+    /// Verifies the nodes and the retained records at `indexes` of such a file, and returns the size
+    /// of those records. No other thread may discard records meanwhile.
+    pub fn verify_items(&self, indexes: Range<u64>) -> io::Result<u64> {
+        if indexes.is_empty() {
+            return Ok(0);
+        }
+        let leaves = self.tree.read_consistent_leaves(indexes.clone())?;
+        let mut leaves = leaves.ok_or_else(|| self.report_mismatch(indexes.start))?;
+        self.verify_leaves(indexes.start, &leaves)?;
+        let retained = indexes.start.max(self.records.get_first_index())..indexes.end;
+        let records =
+            if retained.is_empty() { Vec::new() } else { self.records.read_range(retained)? };
+        if records.iter().rev().any(|record| Some(hash_leaf(record)) != leaves.pop()) {
+            return Err(self.report_mismatch(indexes.start));
+        }
+        Ok(records.iter().map(|record| record.len() as u64).sum())
+    }
+
+    fn verify_leaves(&self, first_index: u64, leaves: &[Hash]) -> io::Result<()> {
+        let (head, end_index) = (self.tree.head(), first_index + leaves.len() as u64);
+        let proof = prove_range(&self.tree, first_index..end_index, head.size)?;
+        verify_range(leaves, first_index, &proof, &head)
+            .map_err(|_| self.report_mismatch(first_index))
+    }
+
+    fn report_mismatch(&self, index: u64) -> io::Error {
+        report_foreign_item(&self.name, index)
     }
 
     /// Returns the root of the tree and a hash of the last records, as of the end of `indexes`.
@@ -239,6 +286,75 @@ impl Files {
         Ok(compute_root(&hashes))
     }
 
+    /// Fails unless the files, which end at the height of `ledger`, have the roots of its trees.
+    pub fn verify_roots(&self, ledger: &Ledger) -> io::Result<()> {
+        let TreeHeads { blocks, checkpoints, channels } = ledger.get_tree_heads();
+        let streams = (self.peers.iter().zip(&channels)).flat_map(|(peer, channel)| {
+            [(&peer.holds, channel.holds), (&peer.outcomes, channel.outcomes)]
+        });
+        let mut pairs = streams.chain([(&self.blocks, blocks), (&self.checkpoints, checkpoints)]);
+        let mismatch = pairs.find(|(file, head)| file.tree.head() != *head);
+        mismatch.map_or(Ok(()), |(file, head)| Err(file.report_mismatch(head.size)))
+    }
+
+    /// Compares the last item of each parcel, checkpoint and resolution file with its tree or with
+    /// the blocks, for a snapshot that has no fingerprint of them. `read_block` returns `None` for a
+    /// malformed block, and for a height that the snapshot does not cover.
+    pub fn verify_last_items(
+        &self,
+        read_block: impl Fn(u64) -> io::Result<Option<ExecutedBlock>>,
+    ) -> io::Result<()> {
+        for file in self.list_parcel_and_checkpoint_files() {
+            file.verify_items(file.records.len().saturating_sub(1)..file.records.len())?;
+        }
+        for (peer, files) in (0..).map(RegionId).zip(&self.peers) {
+            let Some(index) = files.resolutions.len().checked_sub(1) else { continue };
+            let report_mismatch = || report_foreign_item(&format!("resolutions-{}", peer.0), index);
+            let height = files.resolutions.read(index)?.1.position.height;
+            let block = read_block(height)?.ok_or_else(report_mismatch)?;
+            // A rebuild must not adopt a rewritten block, which its next reader reports.
+            if block.get_tree().is_err() {
+                continue;
+            }
+            let last = block.list_resolutions().into_iter().rfind(|it| it.0 == peer);
+            let (_, end_sequence, resolution) = last.ok_or_else(report_mismatch)?;
+            self.verify_resolution(peer, index, (end_sequence, resolution))?;
+            if let Some((_, parcel)) = block.list_received_outcomes().rfind(|it| it.0 == peer) {
+                let index = files.received_outcomes.records.len().saturating_sub(1);
+                self.verify_received_outcomes(peer, index, parcel)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the item at `index` of the resolutions for `peer` is `expected`.
+    pub fn verify_resolution(
+        &self,
+        peer: RegionId,
+        index: u64,
+        expected: (u64, Resolution),
+    ) -> io::Result<()> {
+        let file = &self.peers[peer.index()].resolutions;
+        if index >= file.len() || file.read(index)? != expected {
+            return Err(report_foreign_item(&format!("resolutions-{}", peer.0), index));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the leaf at `index` of the outcomes from `peer` is that of `expected`.
+    pub fn verify_received_outcomes(
+        &self,
+        peer: RegionId,
+        index: u64,
+        expected: &OutcomeParcel,
+    ) -> io::Result<()> {
+        let file = &self.peers[peer.index()].received_outcomes;
+        if index >= file.tree.len() || file.tree.get_node(0, index)? != expected.compute_hash() {
+            return Err(file.report_mismatch(index));
+        }
+        Ok(())
+    }
+
     /// Returns the hash of the header at `height`, which is at least 1.
     pub fn read_header_hash(&self, height: u64) -> io::Result<Hash> {
         self.blocks.tree.get_node(0, height - 1)
@@ -268,6 +384,6 @@ impl Outbox for Files {
     }
 
     fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        self.get_stream(peer, stream).records.read(index)
+        self.get_stream(peer, stream).read_verified_record(index)
     }
 }

@@ -25,7 +25,7 @@ use siphasher::sip::SipHasher13;
 use zledger_consensus::LogSource;
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Event, Genesis, Hash, Position, RegionView, RequestKey};
+use zledger_types::{Checkpoint, Genesis, Hash, Position, RegionView, RequestKey};
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block};
@@ -34,7 +34,6 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
-use self::resolutions::Resolution;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -43,7 +42,7 @@ fn pack_position(position: Position) -> u64 {
     position.height << EVENT_INDEX_BITS | u64::from(position.index)
 }
 
-fn unpack_position(packed: u64) -> Position {
+pub(crate) fn unpack_position(packed: u64) -> Position {
     Position {
         height: packed >> EVENT_INDEX_BITS,
         index: (packed % (1 << EVENT_INDEX_BITS)) as u32,
@@ -180,7 +179,7 @@ impl History {
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        Ok(Checkpoint::decode(&self.files.checkpoints.records.read(number - 1)?)?)
+        Ok(Checkpoint::decode(&self.files.checkpoints.read_verified_record(number - 1)?)?)
     }
 
     fn get_cached_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
@@ -197,6 +196,11 @@ impl History {
     }
 
     fn insert_keys(&self, block: &ExecutedBlock) {
+        self.index.insert(block.height(), &self.list_pairs(block));
+    }
+
+    /// Returns the pairs that the index has for `block`.
+    pub fn list_pairs(&self, block: &ExecutedBlock) -> Vec<(u64, u64)> {
         let mut pairs = Vec::with_capacity(block.record.header.events.size as usize);
         block.visit_events(|index, event| {
             let position = pack_position(Position { height: block.height(), index });
@@ -204,27 +208,14 @@ impl History {
             let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
             pairs.extend(hashes.map(|hash| (hash, position)));
         });
-        self.index.insert(block.height(), &pairs);
+        pairs
     }
 
     fn append_resolutions(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let mut resolutions = Vec::new();
-        block.visit_events(|index, event| {
-            let position = Position { height: block.height(), index };
-            match event {
-                Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
-                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
-                }
-                Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
-                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
-                }
-                _ => {}
-            }
-        });
-        resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
-            self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
-        })
+        block.list_resolutions().into_iter().try_for_each(
+            |(destination, end_sequence, resolution)| {
+                self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
+            },
+        )
     }
 }

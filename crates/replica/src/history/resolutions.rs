@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_storage::{ArrayFile, Disk};
-use zledger_types::{Hash, Position};
+use zledger_types::{Event, Hash, Position, RegionId};
 
-use super::{pack_position, unpack_position};
+use super::{ExecutedBlock, pack_position, unpack_position};
 
 /// Clients mostly ask about recent holds, whose items are still in the file's write buffer. A search
 /// without a hint first tries the suffixes of these lengths.
@@ -23,6 +23,28 @@ pub(crate) struct Resolutions(ArrayFile<17>);
 pub(crate) struct Resolution {
     pub position: Position,
     pub is_refund: bool,
+}
+
+impl ExecutedBlock {
+    /// Returns the destination, the end sequence and the resolution of each release and refund.
+    pub fn list_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
+        let mut resolutions = Vec::new();
+        self.visit_events(|index, event| {
+            let position = Position { height: self.height(), index };
+            match event {
+                Event::Release { destination, first_sequence, count } => {
+                    let resolution = Resolution { position, is_refund: false };
+                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
+                }
+                Event::Refund { sequence, transfer, .. } => {
+                    let resolution = Resolution { position, is_refund: true };
+                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
+                }
+                _ => {}
+            }
+        });
+        resolutions
+    }
 }
 
 impl Resolutions {
@@ -73,7 +95,8 @@ impl Resolutions {
         self.0.read_range(indexes).map(drop)
     }
 
-    fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
+    /// Returns the end sequence and the resolution in the item at `index`.
+    pub fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
         let item = self.0.read(index)?;
         let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
             unreachable!("17 bytes are two words and a byte")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zledger_consensus::LogSource;
-use zledger_storage::{Disk, Log, MemoryDisk};
+use zledger_storage::{Disk, Log, MemoryDisk, SnapshotReader, SnapshotWriter};
 
 use crate::region::LOG_OPTIONS;
 
@@ -75,4 +75,30 @@ pub fn remove_files(disk: &MemoryDisk, prefix: &str) {
         .iter()
         .filter(|name| name.starts_with(prefix))
         .for_each(|name| disk.remove(name).unwrap());
+}
+
+/// Flips the bit at `offset` and some of the next 32, so that a CRC-32 over them stays valid.
+pub fn forge_bits(disk: &MemoryDisk, name: &str, offset: usize, bit: u32) {
+    const CRC_POLYNOMIAL: u64 = 0x01_db71_0641;
+    let mut bytes = read_file(disk, name)[offset..offset + 5].to_vec();
+    bytes.iter_mut().zip((CRC_POLYNOMIAL << bit).to_le_bytes()).for_each(|(it, mask)| *it ^= mask);
+    disk.open(name).unwrap().write_at(offset as u64, &bytes).unwrap();
+}
+
+/// Replaces the snapshots by the base, after `edit` has seen its chunks and its trailer.
+pub fn rewrite_snapshot(
+    disk: &MemoryDisk,
+    edit: impl FnOnce(&mut [Vec<u8>], &mut Option<Vec<u8>>),
+) {
+    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
+    let latest = SnapshotReader::open_latest(disk.clone()).unwrap().unwrap();
+    let mut reader = latest.open_base(&*disk).unwrap().unwrap_or(latest);
+    let mut chunks = Vec::from_iter(std::iter::from_fn(|| reader.read_chunk().unwrap()));
+    let mut trailer = reader.read_trailer().unwrap();
+    edit(&mut chunks, &mut trailer);
+    let names = disk.list().unwrap();
+    names.iter().filter(|it| it.starts_with("snapshot-")).for_each(|it| disk.remove(it).unwrap());
+    let mut writer = SnapshotWriter::create(disk, reader.height()).unwrap();
+    chunks.iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
+    writer.finish_with_trailer(trailer.as_deref()).unwrap();
 }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use zledger_replica::{DiskOrigin, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::{BankId, TransferId};
+use zledger_types::{Amount, BankId, Request, SupplyChange, TransferId};
 
-use crate::damage::{list_segments, read_file, remove_files, rewrite_first_transfer};
-use crate::region::{Region, assert_waiting};
+use crate::damage::{
+    forge_bits, list_segments, read_file, remove_files, rewrite_first_transfer, rewrite_snapshot,
+};
+use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 fn write_file(disk: &MemoryDisk, name: &str, contents: &[u8]) {
     disk.create(name).unwrap().write_at(0, contents).unwrap();
@@ -82,25 +84,100 @@ fn index_page_of_a_peer_hides_no_transfer() {
     region.check_history();
 }
 
-/// Whoever can edit the directory can also compute every checksum and fingerprint in it.
 #[test]
-#[should_panic(expected = "a forged index page hides a transfer")]
 fn index_page_with_a_forged_checksum_hides_no_transfer() {
-    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
-    let mut region = Region::create(3, 300);
+    for is_filter in [false, true] {
+        let mut region = Region::create(3, 300);
+        region.kill(0);
+        let disk = region.machines[0].disk.clone();
+        let name = list_files(&disk, "derived-ids.run-").remove(0);
+        let run = read_file(&disk, &name);
+        if is_filter {
+            let offset = (4096..).find(|&offset| run[offset] != 0).unwrap();
+            forge_bits(&disk, &name, offset, run[offset].trailing_zeros());
+        } else {
+            forge_bits(&disk, &name, run.len() - 4096, 0);
+        }
+        region.start(0);
+        region.wait_until_repaired();
+        let (service, ids) =
+            (region.get_service(0), (0..300_u128).map(|it| TransferId(it.to_le_bytes())));
+        let read = service.read_transfers(BankId(1), ids.collect());
+        let found = region.run_to_completion(read).unwrap();
+        assert_eq!(found.iter().flatten().count(), 300, "a forged index page hides a transfer");
+        assert_eq!(region.get_status(0).storage.damage_count, 1);
+    }
+}
+
+/// Requires that the scrub reports forged bits at `offset` of the file `name`, and removes them.
+#[track_caller]
+fn assert_forgery_is_rebuilt(region: &mut Region, name: &str, offset: usize) {
+    region.run_for(15_000);
+    let (disk, count) =
+        (region.machines[0].disk.clone(), region.get_status(0).storage.damage_count);
     region.kill(0);
-    let disk = region.machines[0].disk.clone();
-    let name = list_files(&disk, "derived-ids.run-").remove(0);
-    let mut run = read_file(&disk, &name);
-    let last_page = run.rchunks_mut(4096).next().unwrap();
-    last_page.iter_mut().zip(CRC_POLYNOMIAL).for_each(|(byte, mask)| *byte ^= mask);
-    write_file(&disk, &name, &run);
+    let original = read_file(&disk, name);
+    forge_bits(&disk, name, offset, 0);
     region.start(0);
     region.wait_until_repaired();
-    let (service, ids) =
-        (region.get_service(0), (0..300_u128).map(|it| TransferId(it.to_le_bytes())));
-    let found = region.run_to_completion(service.read_transfers(BankId(1), ids.collect())).unwrap();
-    assert_eq!(found.iter().flatten().count(), 300, "a forged index page hides a transfer");
+    region.run_for(3000);
+    assert_eq!(region.get_status(0).storage.damage_count, count + 1, "{name}");
+    assert_eq!(read_file(&disk, name)[..offset + 5], original[..offset + 5], "{name}");
+}
+
+/// Returns a region of one replica with 40 full parcels of holds, whose ids `first_number` selects.
+fn create_region_with_holds(first_number: usize) -> Region {
+    let mut region = Region::create(1, 0);
+    let (amount, currency) = (Amount::new(40 * 256).unwrap(), "JPY".parse().unwrap());
+    let change =
+        SupplyChange { id: TransferId([2; 16]), account: get_account(0, 1), amount, currency };
+    region.submit(0, vec![Request::Issue(change)]).unwrap();
+    for number in first_number..first_number + 40 {
+        let holds = (0..256).map(|it| build_transfer(number * 256 + it, get_account(1, 1)));
+        region.submit(0, holds.collect()).unwrap();
+    }
+    region
+}
+
+#[test]
+fn foreign_bytes_in_the_middle_of_a_channel_file_are_rebuilt() {
+    let mut region = create_region_with_holds(100);
+    assert_forgery_is_rebuilt(&mut region, "derived-holds-1", 100);
+    // This is the parent of the first two leaves.
+    assert_forgery_is_rebuilt(&mut region, "derived-holds-1.tree", 32 + 2 * 36);
+}
+
+#[test]
+fn foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt() {
+    let mut region = Region::create(1, 4);
+    // Each of these blocks ends a segment, and 32 segments fill a leaf.
+    for batch in 1..=40 {
+        let requests = (0..1024).map(|it| build_transfer(batch * 1024 + it, get_account(0, 9)));
+        region.submit(0, requests.collect()).unwrap();
+    }
+    assert_forgery_is_rebuilt(&mut region, "derived-activity-segments", 32 + 8);
+}
+
+#[test]
+fn foreign_channel_files_beside_a_snapshot_without_a_fingerprint_are_not_used() {
+    let [mut region, mut other] = [100, 200].map(create_region_with_holds);
+    for region in [&mut region, &mut other] {
+        region.run_for(15_000);
+        region.kill(0);
+    }
+    rewrite_snapshot(&region.machines[0].disk, |_, trailer| *trailer = None);
+    let (own, foreign) = (region.machines[0].disk.deep_copy(), &other.machines[0].disk);
+    region.settings.scrub_bytes_per_second = 0;
+    let [records, tree] = ["derived-holds-1", "derived-holds-1.tree"];
+    for names in [&[][..], &[records], &[tree], &[records, tree]] {
+        let disk = own.deep_copy();
+        names.iter().for_each(|name| write_file(&disk, name, &read_file(foreign, name)));
+        region.cut_power(0, 0);
+        region.machines[0].disk = disk;
+        region.start(0);
+        let damage = region.get_status(0).storage.last_damage;
+        assert_eq!(damage.is_some(), !names.is_empty(), "{names:?}: {damage:?}");
+    }
 }
 
 #[test]

@@ -1,12 +1,10 @@
 //! Restarts from a base and a delta snapshot, and damage to either.
 
-use std::sync::Arc;
+use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::{Amount, Request};
 
-use zledger_storage::{Disk, MemoryDisk, SnapshotReader, SnapshotWriter};
-use zledger_types::Request;
-
-use crate::damage::{Damage, damage_file};
-use crate::region::{Region, get_account};
+use crate::damage::{Damage, damage_file, rewrite_snapshot};
+use crate::region::{Region, build_transfer, get_account};
 
 /// Returns the names of replica 0's snapshots, the base first.
 fn list_snapshots(region: &Region) -> Vec<String> {
@@ -77,19 +75,17 @@ fn damaged_or_missing_delta_loses_nothing() {
 
 /// Exchanges the balances 700 and 300 in the base snapshot, and keeps its checksums valid.
 fn exchange_balances(disk: &MemoryDisk) {
-    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
-    let latest = SnapshotReader::open_latest(disk.clone()).unwrap().unwrap();
-    let mut reader = latest.open_base(&*disk).unwrap().unwrap_or(latest);
-    let mut chunks = Vec::from_iter(std::iter::from_fn(|| reader.read_chunk().unwrap()));
-    let accounts = chunks.last_mut().unwrap();
-    let [first, second] = [700_u16, 300].map(|balance| {
-        let varint = [balance as u8 | 0x80, (balance >> 7) as u8];
-        accounts.windows(2).position(|window| window == varint).unwrap()
+    rewrite_snapshot(disk, |chunks, _| {
+        let accounts = chunks.last_mut().unwrap();
+        let [first, second] = [700, 300].map(|balance| list_offsets(accounts, balance)[0]);
+        (0..2).for_each(|offset| accounts.swap(first + offset, second + offset));
     });
-    (0..2).for_each(|offset| accounts.swap(first + offset, second + offset));
-    let mut writer = SnapshotWriter::create(disk, reader.height()).unwrap();
-    chunks.iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
-    writer.finish_with_trailer(reader.read_trailer().unwrap().as_deref()).unwrap();
+}
+
+/// Returns the offsets at which `chunk` has `value`, whose encoding has two bytes.
+fn list_offsets(chunk: &[u8], value: u16) -> Vec<usize> {
+    let varint = [value as u8 | 0x80, (value >> 7) as u8];
+    (0..chunk.len()).filter(|&offset| chunk[offset..].starts_with(&varint)).collect()
 }
 
 #[test]
@@ -114,9 +110,7 @@ fn snapshot_with_exchanged_balances_is_rebuilt_before_any_answer() {
     }
 }
 
-/// No other replica can contradict the snapshot.
 #[test]
-#[should_panic(expected = "the only voter serves exchanged balances")]
 fn exchanged_balances_of_the_only_voter_are_detected() {
     let mut region = Region::create(1, 300);
     region.run_for(15_000);
@@ -126,4 +120,27 @@ fn exchanged_balances_of_the_only_voter_are_detected() {
     region.wait_until_repaired();
     let damage_count = region.get_status(0).storage.damage_count;
     assert!(damage_count > 0, "the only voter serves exchanged balances");
+    region.check_history();
+}
+
+#[test]
+fn snapshot_with_an_edited_counter_of_a_bank_is_rebuilt() {
+    for replica_count in [1, 3] {
+        let mut region = Region::create(replica_count, 0);
+        let Request::Transfer(mut hold) = build_transfer(5000, get_account(1, 1)) else { panic!() };
+        hold.amount = Amount::new(777).unwrap();
+        region.submit(0, vec![Request::Transfer(hold)]).unwrap();
+        region.send_transfers(200);
+        region.run_for(15_000);
+        region.kill(0);
+        rewrite_snapshot(&region.machines[0].disk, |chunks, _| {
+            // The channel's sum, which a head has, precedes the bank's.
+            let offsets = list_offsets(&chunks[1], 777);
+            chunks[1][offsets[1]] ^= 1;
+        });
+        region.start(0);
+        region.wait_until_repaired();
+        let damage = region.get_status(0).storage.last_damage.unwrap_or_default();
+        assert!(damage.contains("the state from the snapshot differs"), "{damage:?}");
+    }
 }

@@ -72,6 +72,19 @@ impl TreeFile {
         Ok(nodes.into_iter().map(Hash).collect())
     }
 
+    /// Returns the leaves at `indexes`, or `None` unless each node that was appended with them is
+    /// the hash of its stored children.
+    pub fn read_consistent_leaves(&self, indexes: Range<u64>) -> io::Result<Option<Vec<Hash>>> {
+        let (stored, mut computed) = (self.read_nodes(indexes.clone())?, Vec::new());
+        let mut frontier = read_frontier(&self.nodes, indexes.start)?;
+        let leaves = Vec::from_iter(indexes.map(|_| {
+            let leaf = stored[computed.len()];
+            frontier.push_with(leaf, |node| computed.push(node));
+            leaf
+        }));
+        Ok((computed == stored).then_some(leaves))
+    }
+
     /// Makes all earlier appends durable, without blocking the appender.
     pub fn sync(&self) -> io::Result<()> {
         self.nodes.sync()

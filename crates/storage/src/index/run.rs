@@ -1,10 +1,11 @@
 //! An immutable file of sorted pairs: a header page, the filter pages, then the data pages.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::data_page::DataPage;
-use super::filter_page::{FilterPage, KEYS_PER_PAGE};
+use super::filter_page::{FilterPage, KEYS_PER_PAGE, PARTITIONS_PER_PAGE, Probe, get_partition};
 use super::{PAGE_SIZE, Pair};
 use crate::Disk;
 use crate::format::{HEADER_SIZE, Magic, StoredFile, strip_checksum};
@@ -106,6 +107,50 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Reports the pairs of `keys`, and fails unless the filter, the directory and the order of the
+    /// pages lead a lookup to each. Returns the number of pages read.
+    pub fn scan_pairs(
+        &self,
+        keys: RangeInclusive<u64>,
+        on_pair: &mut impl FnMut(u64, u64),
+    ) -> io::Result<u64> {
+        let get_partition = |key| get_partition(key, self.get_filter_page_count());
+        let first_partition = get_partition(*keys.start());
+        let mut filter_index = first_partition / PARTITIONS_PER_PAGE;
+        let mut filter = self.read_filter_page(filter_index)?;
+        let first_page = filter.get_first_data_page(first_partition);
+        let (mut bytes, mut previous_key, mut read_count) = ([0; PAGE_SIZE], 0, 1);
+        for data_page in first_page..self.descriptor.page_count - self.get_data_start() {
+            let page_index = self.get_data_start() + data_page;
+            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
+            read_count += 1;
+            for (key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(0) {
+                if std::mem::replace(&mut previous_key, key) > key {
+                    return Err(self.report_corruption(page_index, "unsorted keys"));
+                }
+                if !keys.contains(&key) {
+                    continue;
+                }
+                let partition = get_partition(key);
+                if partition / PARTITIONS_PER_PAGE != filter_index {
+                    filter_index = partition / PARTITIONS_PER_PAGE;
+                    filter = self.read_filter_page(filter_index)?;
+                    read_count += 1;
+                }
+                if !filter.may_contain(&Probe::new(key))
+                    || !(first_page..=data_page).contains(&filter.get_first_data_page(partition))
+                {
+                    return Err(self.report_corruption(1 + filter_index, "it hides a stored key"));
+                }
+                on_pair(key, value);
+            }
+            if previous_key > *keys.end() {
+                break;
+            }
+        }
+        Ok(read_count)
     }
 
     pub fn verify_pages(&self, page_indexes: std::ops::Range<u64>) -> io::Result<()> {

@@ -209,3 +209,25 @@ fn lookup_sees_each_insert_once_during_flushes_and_merges() {
         });
     });
 }
+
+#[test]
+fn scan_reports_each_pair_once_while_runs_are_merged() {
+    const HEIGHT: u64 = 2000;
+    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", OPTIONS).unwrap();
+    let (mut next_key, mut height, mut actual) = (Some(0), HEIGHT, Vec::new());
+    let mut expected = Vec::from_iter((1..=HEIGHT).flat_map(generate_pairs));
+    while let Some(first_key) = next_key {
+        next_key = index.scan_pairs(first_key, |key, value| actual.push((key, value))).unwrap().1;
+        for _ in 0..200 {
+            height += 1;
+            let pairs = generate_pairs(height);
+            expected.extend(pairs.iter().filter(|pair| next_key.is_some_and(|key| pair.0 >= key)));
+            index.insert(height, &pairs);
+        }
+        flush_index(&index, height);
+    }
+    assert!(height > HEIGHT + 600, "the scan has several steps");
+    actual.sort_unstable();
+    expected.sort_unstable();
+    assert!(actual == expected);
+}
