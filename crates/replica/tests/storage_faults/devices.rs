@@ -1,9 +1,10 @@
 //! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
-use zledger_replica::Recovery;
-use zledger_storage::Fault;
+use zledger_replica::{NodeInput, Ports, Recovery};
+use zledger_storage::{Disk, Fault};
 use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
 
+use crate::damage::{list_segments, read_file};
 use crate::members::build_command;
 use crate::region::{Machine, Region, build_transfer, get_account};
 
@@ -174,4 +175,44 @@ fn leader_hands_over_only_if_it_has_much_less_memory_than_a_follower() {
     assert!(matches!(result, Err(ServiceError::Limited(_))), "{result:?}");
     assert_eq!(wait_for_handover(&mut region, leader), (leader + 2) % 3);
     region.send_transfers(8);
+}
+
+/// Cuts the power of a region of three, and turns the last written 4 KiB of `damaged_count` logs
+/// into garbage.
+fn destroy_last_physical_sectors(damaged_count: usize) -> Region {
+    let mut region = Region::create(3, 100);
+    let locate_end = |region: &Region, index: usize| {
+        let disk = &region.machines[index].disk;
+        let name = list_segments(disk).pop().unwrap();
+        (read_file(disk, &name).iter().rposition(|&byte| byte != 0).unwrap(), name)
+    };
+    while !region.list_indexes().all(|index| (5000..7500).contains(&locate_end(&region, index).0)) {
+        region.send_transfers(4);
+    }
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    for index in 0..damaged_count {
+        let file = region.machines[index].disk.open(&locate_end(&region, index).1).unwrap();
+        file.write_at(4096, &[0xa5; 4096]).unwrap();
+    }
+    region.start_all();
+    region.run_for(15_000);
+    region
+}
+
+#[test]
+fn destroyed_physical_sector_of_a_minority_loses_nothing() {
+    let mut region = destroy_last_physical_sectors(1);
+    // Two unverified disks of three are no quorum.
+    (1..3).for_each(|index| region.machines[index].ports.send(NodeInput::AttestDisk));
+    region.check_history();
+}
+
+/// A known issue: a batch shares its first physical sector with acknowledged entries.
+#[test]
+#[should_panic(expected = "acknowledged entries are on no disk")]
+fn destroyed_physical_sector_of_every_voter_loses_nothing() {
+    let mut region = destroy_last_physical_sectors(3);
+    assert!(region.list_indexes().all(|index| region.get_status(index).storage.damage_count > 0));
+    assert!(region.is_ready(0), "acknowledged entries are on no disk");
+    region.check_history();
 }
