@@ -19,7 +19,8 @@ check. So each restore also reads the member sets next to the host's key. A majo
 voters endorsed the change, and the restored region needs a majority of them too.
 
 **Test.** `backup::members::replica_that_does_not_answer_is_not_taken_to_be_stopped` and
-`running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region`.
+`running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region`. Without the probe, the
+first one's check clears a paused replica.
 
 **Cost.** A check takes 3 s longer, and needs `--stopped-replica` for each host that is down.
 
