@@ -11,12 +11,14 @@ groups:
 
       # Links are read from the leader, because a follower that is cut off reports an old state.
       # Scrapes are staggered, so a leader change can show no leader. Ready followers then stand in.
-      # During an election none is ready, and those that just were stand in.
+      # During an election none is ready, and those that just were stand in. After that, all do with
+      # the value 0: their backlog is still real, but the rules about clocks skip them.
       - record: replica:zledger_reporting:bool
         expr: |
           zledger_leader == 1
           or on (region) zledger_ready == 1
           or on (region) max_over_time(zledger_ready[70s]) == 1
+          or on (region) zledger_ready
       # These series have no replica label, so they continue across a leader change.
       - record: link:zledger_link_mode:max
         expr: |
@@ -269,7 +271,7 @@ groups:
 
       - alert: ZledgerLedgerTimePaused
         expr: >-
-          max by (region) (zledger_clock_paused and on (region, replica) replica:zledger_reporting:bool) == 1
+          max by (region) (zledger_clock_paused and on (region, replica) zledger_clock_skew_seconds and on (region, replica) replica:zledger_reporting:bool == 1) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -279,7 +281,7 @@ groups:
 
       - alert: ZledgerTimeUnconfirmed
         expr: >-
-          max by (region) (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool) == 1
+          max by (region) (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool == 1) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -289,7 +291,7 @@ groups:
 
       - alert: ZledgerRegionClocksSkewed
         expr: >-
-          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) replica:zledger_reporting:bool) > 1
+          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) replica:zledger_reporting:bool == 1) > 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -299,7 +301,7 @@ groups:
 
       - alert: ZledgerTimeDiffersFromObserver
         expr: >-
-          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) replica:zledger_reporting:bool) > 60
+          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) replica:zledger_reporting:bool == 1) > 60
         for: 1m
         labels: { severity: page }
         annotations:
@@ -309,7 +311,7 @@ groups:
 
       - alert: ZledgerLedgerTimeAhead
         expr: >-
-          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) replica:zledger_reporting:bool)
+          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) replica:zledger_reporting:bool == 1)
         for: 30s
         labels: { severity: page }
         annotations:

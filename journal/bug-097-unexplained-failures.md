@@ -8,7 +8,8 @@
 was a race in the test, and was fixed. The other's output was not kept.
 
 **Result.** The unchanged test passed 60 of 60 runs, ten at a time, on 32 cores at a load average of 45 to
-over 120. The cause stays unknown. It may be the same race, but 60 runs cannot exclude a rate of 1 in 410.
+over 120. It later passed 166 of 166 on commit 79748e2, two at a time, at a mean load average of 113. The cause
+stays unknown. It may be the same race, but 226 runs cannot exclude a rate of 1 in 410.
 
 ## The others
 
@@ -18,5 +19,5 @@ over 120. The cause stays unknown. It may be the same race, but 60 runs cannot e
   the leader refused a forwarded submission at the bank's `disk_space` limit, and ordered the network's
   duplicate of it 391 or 251 ms later. Both pass on that commit with only d02715a applied, which decides each
   submission once.
-- **`added_bank_works_in_every_region_under_load`** has had no further repeated runs than those in
-  [process-faults](process-faults.md).
+- **`added_bank_works_in_every_region_under_load`** passed 413 of 413 runs on commit 79748e2, under the same
+  load, in addition to those in [process-faults](process-faults.md). Its one failure stays unexplained.

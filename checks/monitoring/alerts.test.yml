@@ -248,6 +248,25 @@ tests:
               summary: a:1 is unreachable or not ready
               runbook: docs/runbook.md#zledgerreplicadown
 
+  - name: a lasting loss of the quorum keeps a backlog's page, and adds none about links or clocks
+    interval: 1m
+    input_series:
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1 1 0x8 }
+      - { series: 'zledger_clock_skew_seconds{region="sg",replica="0"}', values: 0 0 stale }
+      - { series: 'zledger_clock_paused{region="sg",replica="0"}', values: 0 0 1x8 }
+      - { series: 'zledger_link_mode{region="sg",replica="0",peer="fra",mode="autonomous"}', values: 1x10 }
+      - { series: 'zledger_link_blocked{region="sg",replica="0",peer="fra"}', values: 1x10 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 90x10 }
+      - { series: 'zledger_link_max_buffered_transfers{region="sg",replica="0",peer="va"}', values: 100x10 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerBacklogCount",alertstate="firing"}[1h]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: "{}", value: 10 }
+      - expr: count_over_time(ALERTS{alertname=~"ZledgerLinkAutonomous|ZledgerLedgerTimePaused"}[1h])
+        eval_time: 10m
+        exp_samples: []
+
   - name: a page continues while an election leaves no replica ready
     interval: 1m
     input_series:
@@ -260,6 +279,7 @@ tests:
       # A replica that has long been cut off stands in for no leader.
       - { series: 'zledger_ready{region="sg",replica="2"}', values: 0x4 }
       - { series: 'zledger_clock_paused{region="sg",replica="2"}', values: 1x4 }
+      - { series: 'zledger_clock_skew_seconds{region="sg",replica="2"}', values: 0x4 }
     promql_expr_test:
       - expr: sum(count_over_time(ALERTS{alertname="ZledgerRegionClocksSkewed",alertstate="firing"}[1h]))
         eval_time: 4m
