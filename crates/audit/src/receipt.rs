@@ -71,7 +71,7 @@ pub struct ProvenEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<api::Reason>,
     /// The final status that the reply reports for a held transfer. A receipt covers only the
-    /// hold, so this is not verified; an inclusion proof verifies it.
+    /// hold or its refusal, so this is not verified; an inclusion proof verifies it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unverified_status: Option<OutcomeStatus>,
     /// The ids that a pacs.002 quotes for the payment, and that the receipt does not have.
@@ -232,13 +232,17 @@ impl Verifier<'_, '_> {
         if result.content != Content::default() {
             check_field("", &result.content, &proven.content.select_stated(&result.content))?;
         }
-        match (proven.status, result.status, result.reason) {
-            (OutcomeStatus::Held, Some(OutcomeStatus::Settled), None)
-            | (OutcomeStatus::Held, Some(OutcomeStatus::Refunded), Some(_)) => {
+        match (proven.status, proven.reason, result.status, result.reason) {
+            (OutcomeStatus::Held, None, Some(OutcomeStatus::Settled), None)
+            | (OutcomeStatus::Held, None, Some(OutcomeStatus::Refunded), Some(_)) => {
                 proven.unverified_status = result.status;
             }
-            // The destination reports its refusal as `held` until it learns of the refund.
-            (OutcomeStatus::Refunded, Some(OutcomeStatus::Held), None) => {}
+            // The destination reports its refusal without the reason until it learns of the refund.
+            (OutcomeStatus::Held, Some(_), Some(OutcomeStatus::Held), None) => {}
+            (OutcomeStatus::Held, Some(_), Some(OutcomeStatus::Refunded), _) => {
+                check_field("reason", &result.reason, &proven.reason)?;
+                proven.unverified_status = result.status;
+            }
             _ => {
                 check_field("status", &result.status, &Some(proven.status))?;
                 check_field("reason", &result.reason, &proven.reason)?;
@@ -265,7 +269,7 @@ impl Verifier<'_, '_> {
             }
             Event::Decision { transfer, refusal, .. } => {
                 let request = Request::Transfer(transfer.as_ref().clone());
-                let status = refusal.map_or(OutcomeStatus::Settled, |_| OutcomeStatus::Refunded);
+                let status = refusal.map_or(OutcomeStatus::Settled, |_| OutcomeStatus::Held);
                 (describe_request(&self.names, &request)?, (status, *refusal))
             }
             _ => return Err(AuditError::UnexpectedEvent),
