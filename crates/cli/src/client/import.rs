@@ -12,6 +12,7 @@ mod label_spellings;
 mod labels;
 mod markers;
 mod receipts;
+mod repertoires;
 mod report;
 mod reservations;
 mod sender;

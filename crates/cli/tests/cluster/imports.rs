@@ -458,6 +458,30 @@ async fn file_that_was_read_in_another_encoding_is_not_paid_again() {
 }
 
 #[tokio::test]
+async fn row_is_not_paid_again_whatever_replaced_its_unmappable_characters() {
+    let cluster = start_funded_cluster().await;
+    let import = |amount: u64, reference: &str| {
+        run_import(
+            &cluster,
+            "transfer",
+            format!("{HEADER}sg:1:1,sg:2:1,{amount},JPY,{reference}\n"),
+            &[],
+        )
+    };
+    for (amount, original, saved, other) in [
+        (1, "Μισθοδοσία 1", "??s??d?s?a 1", "Μισθοδοσία 11"),
+        (10, "３月給与", "3???", "４月給与"),
+        (100, "十一月工资 Li", "_____ Li", "一月工资 Li"),
+        (1000, "Аренда март", "Arenda mart", "Аренда июнь"),
+    ] {
+        assert!(import(amount, original).status.success());
+        assert_failure(&import(amount, saved), "line 2 equals transfer");
+        assert!(import(amount, other).status.success(), "{other}");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2222, 0));
+}
+
+#[tokio::test]
 async fn special_casing_or_an_ignorable_character_makes_no_new_label() {
     let cluster = start_funded_cluster().await;
     let pairs = [

@@ -41,11 +41,14 @@ static REVERSIBLE_ENCODINGS: [&Encoding; 31] = [
     ISO_8859_16,
 ];
 
+pub fn list_encodings() -> impl Iterator<Item = &'static Encoding> {
+    IRREVERSIBLE_ENCODINGS.iter().chain(&REVERSIBLE_ENCODINGS).copied()
+}
+
 /// Returns the bytes of `text` in each encoding that has all of its characters, and as UTF-8 what the
 /// irreversible encodings read from those bytes. Two readings of the same bytes share an element.
 pub fn list_encoded_forms(text: &str) -> BTreeSet<Vec<u8>> {
-    let encodings = IRREVERSIBLE_ENCODINGS.iter().chain(&REVERSIBLE_ENCODINGS);
-    let encoded = encodings.filter_map(|encoding| {
+    let encoded = list_encodings().filter_map(|encoding| {
         let (bytes, _, has_unmappable) = encoding.encode(text);
         (!has_unmappable).then(|| bytes.into_owned())
     });

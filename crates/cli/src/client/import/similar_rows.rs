@@ -1,8 +1,9 @@
 //! Finds the row that an earlier debit equals, but for the spelling of its reference.
 //!
 //! Saving a file in another encoding or letter case keeps its ASCII letters and digits. Any other
-//! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`. Reading it in
-//! another encoding can change any of them, and keeps its bytes.
+//! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`. One that the
+//! new encoding lacks can become any text. Reading the file in another encoding can change any
+//! character, and keeps its bytes.
 
 use std::{
     collections::HashSet,
@@ -12,7 +13,11 @@ use std::{
 use unicode_normalization::UnicodeNormalization;
 use zledger_client::api::TransferRequest;
 
-use super::{earlier_debits::Debit, encodings::list_encoded_forms};
+use super::{
+    earlier_debits::Debit,
+    encodings::list_encoded_forms,
+    repertoires::{EncodingSet, can_lose_characters, fold_text},
+};
 
 /// A wrong decoder makes one character of each byte of a UTF-8 sequence.
 const MAX_REPLACEMENT_LENGTH: usize = 4;
@@ -37,6 +42,8 @@ pub struct SimilarRows<'a> {
     hasher: RandomState,
     /// The hash of a payment and a key, with the index of its row, in sorted order.
     entries: Vec<(u64, usize)>,
+    /// The hash of a payment, the encodings of a reference and the index of their row, in sorted order.
+    encoding_entries: Vec<(u64, EncodingSet, usize)>,
 }
 
 impl<'a> SimilarRows<'a> {
@@ -46,6 +53,7 @@ impl<'a> SimilarRows<'a> {
         distrusts_all_scripts: bool,
     ) -> Self {
         let (hasher, mut entries) = (RandomState::new(), Vec::new());
+        let mut encoding_entries = Vec::new();
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
             let (digits, is_ascii) = (list_digits(reference), reference.is_ascii());
@@ -56,9 +64,12 @@ impl<'a> SimilarRows<'a> {
                 keys.extend(list_encoded_forms(reference).into_iter().map(Key::Encoded));
             }
             entries.extend(keys.into_iter().map(|key| (hasher.hash_one((payment, key)), index)));
+            let encodings = EncodingSet::compute_for(reference);
+            encoding_entries.push((hasher.hash_one(payment), encodings, index));
         }
         entries.sort_unstable();
-        Self { rows, distrusts_all_scripts, hasher, entries }
+        encoding_entries.sort_unstable();
+        Self { rows, distrusts_all_scripts, hasher, entries, encoding_entries }
     }
 
     /// Returns the index of a row that can be `debit`.
@@ -72,7 +83,29 @@ impl<'a> SimilarRows<'a> {
         let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
         let similar =
             candidates.find(|(_, it)| are_similar(reference, it, self.distrusts_all_scripts));
-        similar.map(|(index, _)| index).or_else(|| self.find_same_bytes(payment, reference))
+        (similar.map(|(index, _)| index))
+            .or_else(|| self.find_same_bytes(payment, reference))
+            .or_else(|| self.find_lossy_save(payment, reference))
+    }
+
+    fn find_lossy_save(&self, payment: Payment, reference: &str) -> Option<usize> {
+        let (hash, entries) = (self.hasher.hash_one(payment), &self.encoding_entries);
+        let entries = &entries[entries.partition_point(|entry| entry.0 < hash)..];
+        let entries = &entries[..entries.partition_point(|entry| entry.0 == hash)];
+        if entries.is_empty() {
+            return None;
+        }
+        // Neither of two references with the same encodings can be a lossy save of the other.
+        let text = (reference, EncodingSet::compute_for(reference));
+        let lower = &entries[..entries.partition_point(|entry| entry.1 < text.1)];
+        let higher = &entries[entries.partition_point(|entry| entry.1 <= text.1)..];
+        lower.iter().chain(higher).find_map(|&(_, encodings, index)| {
+            let (row_payment, row_reference) = split_row(&self.rows[index]);
+            let row_text = (row_reference, encodings);
+            let is_save =
+                can_lose_characters(text, row_text) || can_lose_characters(row_text, text);
+            (is_save && row_payment == payment).then_some(index)
+        })
     }
 
     fn find_same_bytes(&self, payment: Payment, reference: &str) -> Option<usize> {
@@ -110,9 +143,7 @@ fn are_similar(left: &str, right: &str, distrusts_all_scripts: bool) -> bool {
 
 /// Removes case, accents, white space, punctuation and leading zeros.
 fn fold_reference(reference: &str) -> String {
-    let letters = reference.nfkd().filter(|character| character.is_alphanumeric());
-    let letters = letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase);
-    letters.skip_while(|&it| it == '0').collect()
+    fold_text(reference).trim_start_matches('0').to_owned()
 }
 
 fn list_digits(reference: &str) -> String {
@@ -166,6 +197,53 @@ mod tests {
 
     use super::*;
 
+    /// Returns whether a row with the reference `row` is found for a debit with the reference `debit`.
+    fn is_found(row: &str, debit: &str) -> bool {
+        let rows = [TransferRequest {
+            id: Default::default(),
+            debit_account: "sg:1:1".into(),
+            credit_account: "sg:1:2".into(),
+            amount: "1".into(),
+            currency: "JPY".into(),
+            reference: Some(row.into()),
+            deadline: None,
+        }];
+        let debit = Debit {
+            id: Default::default(),
+            time: Default::default(),
+            payer: "sg:1:1".into(),
+            payee: "sg:1:2".into(),
+            amount: "1".into(),
+            reference: Some(debit.into()),
+        };
+        SimilarRows::new(&rows, 0..1, false).find_row(&debit).is_some()
+    }
+
+    #[test]
+    fn unmappable_character_can_become_any_text() {
+        for original in
+            ["Μισθοδοσία", "３月給与 007", "三月工资 Li", "Счёт 12 – Zoe\u{308} ½", "वेतन 5"]
+        {
+            for encoding in super::super::encodings::list_encodings() {
+                for replacement in ["", "_", "3", "Shch", "&#1047;"] {
+                    let save_character = |it: char| match encoding.encode(&it.to_string()).2 {
+                        true => replacement.to_owned(),
+                        false => it.to_string(),
+                    };
+                    for saved in [
+                        String::from_iter(original.chars().map(save_character)),
+                        String::from_iter(original.nfc().map(save_character)),
+                    ] {
+                        assert!(is_found(original, &saved), "{original} as {saved}");
+                        assert!(is_found(&saved, original), "{saved} from {original}");
+                    }
+                }
+            }
+        }
+        // The replacement is another letter of the same script.
+        assert!(is_found("三月工资", "三月工資") && is_found("حقوق تیر", "حقوق تير"));
+    }
+
     #[test]
     fn reference_is_recognized_after_each_lossy_save() {
         for original in
@@ -195,8 +273,16 @@ mod tests {
             ("三月工资", "四月工资"),
             ("Аренда март", "Аренда июнь"),
             ("Rent? A", "Rent? B"),
+            ("十一月工资", "一月工资"),
+            ("３月給与", "４月給与"),
+            ("Счёт 1", "Счёт 11"),
+            ("Счёт 12", "Schet 13"),
+            ("Оренда січень", "Оренда серпень"),
+            ("Ενοίκιο Ιουνίου", "Ενοίκιο Ιουλίου"),
+            ("Invoice №5", "Invoice №15"),
+            ("मार्च वेतन", "मई वेतन"),
         ] {
-            assert!(!are_similar(left, right, false), "{left} and {right}");
+            assert!(!is_found(left, right) && !is_found(right, left), "{left} and {right}");
         }
     }
 }
