@@ -1,6 +1,7 @@
 //! `zledger iso20022`.
 
 use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -49,6 +50,12 @@ pub fn run(Arguments { command: Command::Submit(arguments), options }: Arguments
 async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result<()> {
     let SubmitArguments { file, bank, region, output } = arguments;
     let message = read_message(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    // A resend needs the message. Links give one file several paths.
+    let input_inode = find_inode(&file);
+    ensure!(
+        input_inode.is_none() || input_inode != output.as_deref().and_then(find_inode),
+        "the input and --output are the same file; nothing was sent"
+    );
     let (session, region) = options.open_sender_session(bank, region).await?;
     // The ledger debits the bank of the certificate.
     if let Some(bank) = bank {
@@ -78,6 +85,12 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
     let undecided_count = transactions.iter().filter(is_undecided).count();
     ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
     Ok(())
+}
+
+/// Returns the device and the inode of `path`, if it is a regular file.
+fn find_inode(path: &Path) -> Option<(u64, u64)> {
+    let metadata = std::fs::metadata(path).ok().filter(|metadata| metadata.is_file())?;
+    Some((metadata.dev(), metadata.ino()))
 }
 
 fn read_message(path: &Path) -> Result<Vec<u8>> {
