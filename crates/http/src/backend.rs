@@ -77,7 +77,8 @@ pub trait Backend: Send + Sync + 'static {
     /// whatever an earlier linearizable read has seen.
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
-    /// Returns those of `ids` under which a reachable region confirms that `bank` has sent a transfer.
+    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
+    /// It fails if a region does not answer, unless its link is autonomous or stopped.
     fn find_remotely_used_ids(
         &self,
         bank: BankId,

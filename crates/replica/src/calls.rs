@@ -23,10 +23,12 @@ use crate::history::{HistoryReader, Side};
 use crate::node::EXPIRY_INTERVAL_US;
 use crate::peer_versions::MemberVersions;
 use crate::repair::{RepairHost, RepairMessage};
-use crate::{Actor, GatewayInput, PeerMessage, Ports};
+use crate::{Actor, GatewayInput, NodeInput, PeerMessage, Ports};
 
 /// The capacity of the job queue, of which one bank in one region gets at most half.
 const MAX_JOB_COUNT: usize = 1024;
+/// How often the read barriers of waiting calls are checked.
+const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +57,8 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
-    /// Selects the ids under which the bank has sent a transfer from the callee's region.
+    /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
+    /// region.
     FindUsedIds(BankId, Vec<TransferId>),
 }
 
@@ -92,6 +95,10 @@ impl Call {
             Self::FindUsedIds(bank, ref ids) => {
                 let keys: Vec<_> = ids.iter().map(|&id| RequestKey { bank, id }).collect();
                 let (mut reader, mut used_ids) = (HistoryReader::new(&context.history), Vec::new());
+                // An index that is not verified yet covers no block.
+                if reader.height() == 0 {
+                    return Ok(CallResult::Unavailable);
+                }
                 reader.find_events(Side::Source, &keys, |_, _, event| {
                     used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
                 })?;
@@ -175,6 +182,15 @@ enum Job {
     Run(Box<dyn FnOnce() + Send>),
 }
 
+/// A call that is answered once the history includes every block that was committed before it.
+struct WaitingCall {
+    caller: Address,
+    id: u64,
+    call: Call,
+    bank: BankId,
+    barrier: oneshot::Receiver<()>,
+}
+
 struct PendingCall {
     callee: RegionId,
     deadline_us: u64,
@@ -190,6 +206,8 @@ pub struct CallHost {
     next_expiry_us: u64,
     /// By the requesting region and the bank.
     jobs: FairQueue<(RegionId, BankId), Job>,
+    /// At most [`MAX_JOB_COUNT`].
+    waiting_calls: Vec<WaitingCall>,
     repair: RepairHost,
 }
 
@@ -201,6 +219,7 @@ impl CallHost {
             next_id: seed >> 1,
             next_expiry_us: 0,
             jobs: FairQueue::new(MAX_JOB_COUNT),
+            waiting_calls: Vec::new(),
             repair: RepairHost::new(repair),
         }
     }
@@ -239,6 +258,32 @@ impl CallHost {
         self.send_result(caller, id, result, ports);
     }
 
+    fn queue_call(
+        &mut self,
+        caller: Address,
+        id: u64,
+        call: Call,
+        bank: BankId,
+        ports: &impl Ports,
+    ) {
+        if self.jobs.push((caller.region, bank), Job::Answer { caller, id, call }, 1).is_err() {
+            self.send_result(caller, id, CallResult::Unavailable, ports);
+        }
+    }
+
+    fn poll_waiting_calls(&mut self, ports: &impl Ports) {
+        for mut waiting in std::mem::take(&mut self.waiting_calls) {
+            let WaitingCall { caller, id, bank, .. } = waiting;
+            match waiting.barrier.try_recv() {
+                Ok(None) => self.waiting_calls.push(waiting),
+                Ok(Some(())) => self.queue_call(caller, id, waiting.call, bank, ports),
+                Err(oneshot::Canceled) => {
+                    self.send_result(caller, id, CallResult::Unavailable, ports)
+                }
+            }
+        }
+    }
+
     fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
         let (from, body) = (self.get_own_address(), Body::Result(result));
         self.route_message(Box::new(CallMessage { from, to, id, body }), ports);
@@ -250,14 +295,20 @@ impl CallHost {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(
-                call @ (Call::ProveSteps { key: RequestKey { bank, .. }, .. }
-                | Call::FindUsedIds(bank, _)),
-            ) => {
-                let job = Job::Answer { caller: from, id, call };
-                if self.jobs.push((from.region, bank), job, 1).is_err() {
-                    self.send_result(from, id, CallResult::Unavailable, ports);
-                }
+            Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
+                self.queue_call(from, id, call, bank, ports);
+            }
+            Body::Call(Call::FindUsedIds(..)) if self.waiting_calls.len() >= MAX_JOB_COUNT => {
+                self.send_result(from, id, CallResult::Unavailable, ports);
+            }
+            Body::Call(call @ Call::FindUsedIds(bank, _)) => {
+                let (sender, barrier) = oneshot::channel();
+                let timeout_us = self.context.settings.get_request_timeout_us();
+                ports.send(NodeInput::Read {
+                    query: Box::new(move |_| _ = sender.send(())),
+                    deadline_us: ports.now().monotonic_us + timeout_us,
+                });
+                self.waiting_calls.push(WaitingCall { caller: from, id, call, bank, barrier });
             }
             Body::Call(call) => self.answer_call(from, id, call, ports),
             Body::Result(result) => {
@@ -304,6 +355,7 @@ impl Actor for CallHost {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        self.poll_waiting_calls(ports);
         match self.jobs.pop() {
             Some(Job::Answer { caller, id, call }) => self.answer_call(caller, id, call, ports),
             Some(Job::Run(work)) => work(),
@@ -315,8 +367,10 @@ impl Actor for CallHost {
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
-        let wake_time_us =
-            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        let barrier_us =
+            (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
+        let repair_us = self.repair.poll(&self.context, ports)?;
+        let wake_time_us = [repair_us, expiry_us, barrier_us].into_iter().flatten().min();
         Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
     }
 }

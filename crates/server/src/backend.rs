@@ -83,12 +83,12 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.find_payments(bank, lookup)
     }
 
-    async fn find_remotely_used_ids(
+    fn find_remotely_used_ids(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> Result<Vec<TransferId>, ServiceError> {
-        Ok(self.service.find_remotely_used_ids(bank, ids).await)
+    ) -> impl Reply<Vec<TransferId>> {
+        self.service.find_remotely_used_ids(bank, ids)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

@@ -6,7 +6,7 @@ use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{
     Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, ProtocolVersion,
-    Receipt, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
+    Receipt, RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
 };
 
 use super::Service;
@@ -16,8 +16,8 @@ use crate::{CallInput, ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
 const HOLDER_TIMEOUT_US: u64 = 500_000;
-/// How long a flagged payment waits for the other regions. It covers a route through a third one.
-const USED_ID_TIMEOUT_US: u64 = 1_000_000;
+/// The time that one transfer id and its echo take on a link of 256 kbit/s.
+const USED_ID_TRANSMISSION_US: u64 = 1_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
@@ -107,38 +107,50 @@ impl<P: Ports> Service<P> {
     }
 
     /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
-    /// A region that is cut off or does not answer in time confirms none, because local payments
-    /// must settle without it.
+    /// It fails if a connected region does not answer. Local payments must settle without the others.
     pub async fn find_remotely_used_ids(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> Vec<TransferId> {
-        let (view, mut receivers) = (self.context.history.get_view(), Vec::new());
-        for region in self.context.genesis.region_ids() {
-            let peer = &view.peers[region.index()];
-            let is_reachable = peer.link.mode != LinkMode::Autonomous && peer.alarm.is_none();
-            let has_call = view.administration.protocol_version >= ProtocolVersion::V3;
-            if region != self.context.region() && is_reachable && has_call {
-                let (to, (reply, receiver)) =
-                    (Address { region, replica: None }, oneshot::channel());
-                let call = Call::FindUsedIds(bank, ids.clone());
-                self.ports.send(CallInput::Start {
-                    to,
-                    call,
-                    timeout_us: USED_ID_TIMEOUT_US,
-                    reply,
-                });
-                receivers.push(receiver);
-            }
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        let (context, view) = (&self.context, self.context.history.get_view());
+        if view.administration.protocol_version < ProtocolVersion::V3 {
+            return Ok(Vec::new());
         }
+        // It covers the callee's read, the round trip and one retransmission, and the ids.
+        let timeout_us = context.settings.get_request_timeout_us()
+            + 2 * 1000 * context.get_link_settings(&view).enter_rtt_ms
+            + ids.len() as u64 * USED_ID_TRANSMISSION_US;
+        let start_call = |region| {
+            let (to, (reply, receiver)) = (Address { region, replica: None }, oneshot::channel());
+            let call = Call::FindUsedIds(bank, ids.clone());
+            self.ports.send(CallInput::Start { to, call, timeout_us, reply });
+            (region, receiver)
+        };
+        let regions = context.genesis.region_ids().filter(|&it| self.is_connected_to(it));
         let mut used_ids = Vec::new();
-        for receiver in receivers {
-            if let Ok(CallResult::UsedIds(ids)) = receiver.await {
-                used_ids.extend(ids);
+        for (region, receiver) in Vec::from_iter(regions.map(start_call)) {
+            match receiver.await {
+                Ok(CallResult::UsedIds(ids)) => used_ids.extend(ids),
+                _ if !self.is_connected_to(region) => {}
+                _ => {
+                    return Err(ServiceError::Unavailable(format!(
+                        "{} has not answered whether it has the original of a flagged payment, and \
+                         its link is not autonomous; nothing was submitted, so resend the message",
+                        context.genesis.get_region_name(region)
+                    )));
+                }
             }
         }
-        used_ids
+        Ok(used_ids)
+    }
+
+    /// Returns whether `region` is another one, whose link is neither autonomous nor stopped.
+    fn is_connected_to(&self, region: RegionId) -> bool {
+        let (own_region, view) = (self.context.region(), self.context.history.get_view());
+        region != own_region
+            && view.peers[region.index()].link.mode != LinkMode::Autonomous
+            && [region, own_region].iter().all(|it| view.peers[it.index()].alarm.is_none())
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.

@@ -1,13 +1,16 @@
 //! A payment is paid once, whichever ids its resend has and whichever of the two arrives first.
 
 use futures_util::future::join_all;
-use zledger_client::api::Uuid;
+use zledger_client::{
+    Error,
+    api::{LinkMode, Uuid},
+};
 use zledger_iso20022::ReportSummary;
-use zledger_testbed::ReplicaName;
+use zledger_testbed::{ReplicaName, relay::LinkConditions};
 
 use super::payment::send_message;
 use super::{BICS, start_cluster};
-use crate::support::{CURRENCY, TestCluster, wait_until};
+use crate::support::{CURRENCY, TestCluster, wait_for_value, wait_until};
 
 /// Returns a payment of 1 yen from bank 1 to bank 2. `ids` has words such as `TxId=T-1`, and the
 /// word `UETR` stands for a new one.
@@ -256,22 +259,73 @@ async fn malformed_message_copy_and_advice_leave_their_id_unused() {
 
 /// Pays within `sg`, and returns the status of a flagged resend that debits an account in `fra`.
 async fn resend_to_other_region(cluster: &TestCluster) -> String {
+    wait_for_remote_status(cluster, &prepare_remote_resend(cluster).await).await
+}
+
+/// Pays within `sg`, and returns a flagged resend that debits an account in `fra`.
+async fn prepare_remote_resend(cluster: &TestCluster) -> String {
     let original = format_payment("M", &format!("EndToEndId={} UETR", Uuid::new_v4().simple()));
     assert_eq!(submit_text(cluster, &original).await, "ACSC");
     let resend = add_flag(&original).replace(BICS[1], BICS[2]);
-    let resend = resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
-    let report = cluster.get_client("bank-1").send_iso20022("fra", resend).await.unwrap();
+    resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"))
+}
+
+async fn submit_to_other_region(cluster: &TestCluster, message: &str) -> Result<String, Error> {
+    let client = cluster.get_client("bank-1").with_retries(false);
+    let report = client.send_iso20022("fra", message.to_owned()).await?;
     let summary = ReportSummary::parse(&report).unwrap().transactions.remove(0);
-    summary.reason.unwrap_or(summary.status)
+    Ok(summary.reason.unwrap_or(summary.status))
+}
+
+/// Starts a cluster whose link stays connected, whatever its delay is.
+async fn start_connected_cluster() -> TestCluster {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 100_000).await;
+    let thresholds = "--silence-timeout-ms 3600000 --rtt-window-ms 3600000 --enter-rtt-ms 2000";
+    cluster.run_text(&format!("admin set-link {thresholds}")).await;
+    wait_until("the link is connected", async || {
+        cluster.get_link("fra", "sg").await.mode == LinkMode::Connected
+    })
+    .await;
+    cluster
+}
+
+/// Returns the first answer to `message` that is not HTTP 503.
+async fn wait_for_remote_status(cluster: &TestCluster, message: &str) -> String {
+    wait_for_value("fra answers", async || submit_to_other_region(cluster, message).await.ok())
+        .await
 }
 
 #[tokio::test]
 async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
-    let cluster = start_cluster(1).await;
-    cluster.open_account("fra:1:1", 100_000).await;
-    cluster.fund_accounts(&["sg:1:1".into()], 100_000).await;
-    wait_until("sg answers in time", async || resend_to_other_region(&cluster).await == "AM05")
-        .await;
+    let cluster = start_connected_cluster().await;
+    for rtt_ms in [10.0, 1500.0] {
+        let link = cluster.controller.get_link(super::REGIONS).await.unwrap();
+        cluster
+            .controller
+            .set_link(super::REGIONS, LinkConditions { rtt_ms, ..link })
+            .await
+            .unwrap();
+        let resend = prepare_remote_resend(&cluster).await;
+        assert_eq!(wait_for_remote_status(&cluster, &resend).await, "AM05", "{rtt_ms} ms");
+    }
+}
+
+#[tokio::test]
+async fn flagged_payment_waits_until_a_silent_region_answers_or_its_link_is_autonomous() {
+    let cluster = start_connected_cluster().await;
+    let resend = prepare_remote_resend(&cluster).await;
+    let replica = cluster.wait_for_leader("sg", None).await;
+    cluster.controller.pause(&replica).await.unwrap();
+    let error = submit_to_other_region(&cluster, &resend).await.unwrap_err();
+    assert!(error.to_string().contains("sg has not answered"), "{error}");
+    cluster.controller.resume(&replica).await.unwrap();
+    assert_eq!(wait_for_remote_status(&cluster, &resend).await, "AM05");
+
+    let message = prepare_remote_resend(&cluster).await;
+    cluster.run_text("admin set-link --silence-timeout-ms 3000").await;
+    cluster.controller.cut(None, false).await.unwrap();
+    assert_eq!(wait_for_remote_status(&cluster, &message).await, "ACSC");
 }
 
 /// A known issue: each region must settle without the other.
