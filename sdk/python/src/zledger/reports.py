@@ -88,6 +88,8 @@ class StatementPage(Reply):
     start: AwareDatetime | None = Field(default=None, alias="from")
     end: AwareDatetime | None = Field(default=None, alias="to")
     is_closed: bool
+    revision: int | None = None
+    """How often a time reset has reopened the period, if one has."""
     opening_balance: Amount
     closing_balance: Amount
     entries: list[StatementEntry]
