@@ -105,6 +105,55 @@ def test_message_is_decoded_as_the_ledger_decodes_it(
     assert (payment.status, payment.end_to_end_id) == ("ACSC", f"{character}4711")
 
 
+@pytest.mark.parametrize(
+    ("label", "codec", "sequences"),
+    [
+        (
+            "Big5",
+            "big5hkscs",
+            "a145 a14e a1c2 a1e3 a1f2 a1f3 a241 a242 a244 a246 a247 a1fe a4a1e340",
+        ),
+        ("EUC-JP", "euc_jp", "a1c1 a1c2 a1dd a1f1 a1f2 a2cc 8fa2b7 7e b0a1c1a1"),
+        ("ISO-2022-JP", "iso2022_jp", "1b2442 2141 2142 215d 2171 2172 224c 1b284a 5c7e 1b2842"),
+        ("GBK", "gb18030", "a3a0 a6d9 a6da a6db a6dc a6dd a6de a6df a6ec a6ed a6f3 a8bc 8135f437"),
+        ("GB18030", "gb18030", "fe59 fe61 fe66 fe67 fe6d fe7e fe90 fea0"),
+        ("KOI8-U", "koi8_u", "ae be c1"),
+    ],
+)
+def test_characters_that_python_maps_differently_are_verified(
+    cluster: LocalCluster, label: str, codec: str, sequences: str
+) -> None:
+    message = build_message(cluster).decode().replace("UTF-8", label).encode(codec)
+    message = message.replace(b"INVOICE-", b"A" + bytes.fromhex(sequences))
+    assert cluster.create_client("bank-1").submit_iso20022("sg", message).group_status == "ACSC"
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("<Document ", '<Document xsi:schemaLocation="a b" '),
+        ("<GrpHdr>", "<!-- ----- <GrpHdr> ---><GrpHdr>"),
+        ("<GrpHdr>", "<!--> <Note> --><GrpHdr>"),
+        ("<GrpHdr>", '<?xml version="1.0" encoding="Big5"?><GrpHdr>'),
+        ("<GrpHdr>", "<1st a='<\x01/>'b=\"'\"/><Note/><Note>]]></Note ><GrpHdr>"),
+        ("INVOICE-", "A&amp;lt;&#x80ff;&#00066;<!-- - -- --><![CDATA[&lt;<]]>]]>"),
+        (' Ccy="EUR"', " Note=' Ccy=\"USD\"'Ccy = ' &#69;UR'"),
+        ("<FIToFICstmrCdtTrf>", "<AppHdr><Rltd><GrpHdr/></Rltd></AppHdr><FIToFICstmrCdtTrf>"),
+    ],
+)
+def test_message_that_expat_reads_differently_is_verified(
+    cluster: LocalCluster, old: str, new: str
+) -> None:
+    bank, message = cluster.create_client("bank-1"), build_message(cluster)
+    assert old.encode() in message
+    message = message.replace(old.encode(), new.encode())
+    report = bank.submit_iso20022("sg", message)
+    assert report.group_status == "ACSC"
+    events = ProvenEvents(report.receipts, TrustRoot.load(cluster.directory / "trust-root.json"))
+    with pytest.raises(InvalidReceiptError):
+        check_proven_statuses(report, message.replace(b"4711", b"4712"), events)
+
+
 def test_message_that_only_the_ledger_can_decode_is_not_sent(cluster: LocalCluster) -> None:
     message = build_message(cluster).replace(b"UTF-8", b"x-mac-roman")
     with pytest.raises(ValueError, match="nothing was sent"):

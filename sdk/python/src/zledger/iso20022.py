@@ -9,7 +9,7 @@ from xml.etree.ElementTree import Element, ParseError
 from defusedxml import DefusedXmlException, ElementTree
 from pydantic import ValidationError
 
-from ._xml_encoding import decode_document
+from ._xml_tree import XML_WHITESPACE, parse_message
 from .errors import InvalidReceiptError, InvalidReplyError
 from .events import Event
 from .models import BatchReply, Outcome, Status, Transfer
@@ -21,7 +21,6 @@ UNRECORDED_CODES = {
     "PDNG": {"AG09", "NARR"},
     "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
 }
-XML_WHITESPACE = " \t\r\n"
 
 
 @dataclass(frozen=True)
@@ -130,15 +129,10 @@ def _describe_ids(event: Event) -> str:
 
 def _list_payments(message: bytes) -> list[Element]:
     """Return each `CdtTrfTxInf` of a document in any form that the ledger accepts."""
-    try:
-        return _find_payments(ElementTree.fromstring(decode_document(message)))
-    except (ParseError, DefusedXmlException) as error:
-        raise InvalidReplyError(f"cannot parse the message of the report: {error}") from error
-
-
-def _find_payments(root: Element) -> list[Element]:
-    messages = (element for element in root.iter() if element.find("{*}GrpHdr") is not None)
-    return next(messages, root).findall("{*}CdtTrfTxInf")
+    element = parse_message(message)
+    if element is None:
+        raise InvalidReplyError("the message of the report has no GrpHdr")
+    return element.findall("CdtTrfTxInf")
 
 
 def _is_event_of(payment: Element, event: Event) -> bool:
