@@ -1,20 +1,36 @@
-# Bug 67: local p99 in a drain exceeds twice its normal value (open)
+# Bug 67: local p99 in a drain exceeded twice its normal value
 
 **Found by** runs of `scenarios/reference.toml` on release 0.2.0: 3.1 and 3.2 times normal on one machine.
 
-**Cause, by the code.** The pacer settles where several percent of local requests are slow, by any amount,
-so its set point cannot hold a p99. `replay_keeps_the_p99_below_twice_normal` shows that deterministically,
-and is expected to fail.
+**Causes.**
 
-**Not attempted yet.** A fix needs the reference scenario on an idle machine, and the losses and wrong
-answers came first. They also changed what is to be measured: every replica now holds the mirrors.
+1. The pacer settled where several percent of local requests were slow, by any amount, so its set point could
+   not hold a p99. It started at five times its floor, and learned the latency at the floor as normal.
+2. The kernel read a cold outbox ahead by 8 MiB, on seven replicas at once, and the logs' syncs waited for that.
+   The [unreleased work](unreleased-work.md) had isolated this.
 
-**Plan.**
+**Fix.** The pacer starts at its floor, and has a budget of slow requests: 0.5% of all, of which at most ten are
+saved up. It increases only while the budget is not negative. A window of the last 2,000 requests was rejected by
+reasoning: if every request is slow above some rate, each probe costs a whole period, and a window forgets that
+within a second. A budget remembers it until the share holds for the whole drain.
 
-1. Measure once at the pacer's floor. If that misses, the set point is not the only cause.
-2. Start at the floor, and increase only while under 0.5% of the last 2,000 requests are slow. Cap a slice
-   near 512 deliveries, and learn no latency during a backlog.
-3. Raise the mirrors' `MAX_DEFERRAL_MS` to the longer drain.
+Nothing is learned during a backlog once a normal latency exists. A new leader stays at the floor until it has one,
+unless it has no requests. A slice after idle time is at most 10 ms of the rate. Derived files are read ahead by
+256 KiB, and mirrors defer to a replay for 300 s instead of 60.
 
-The [unreleased work](unreleased-work.md) has no pacer fix that stands alone. It did isolate one other cause:
-the kernel's read-ahead of a cold outbox delays the log's syncs.
+**Tests.** `replay_keeps_the_p99_below_twice_normal`, `latencies_of_a_long_replay_are_not_learned_as_normal`,
+`first_slice_after_an_idle_time_is_small` and `sequential_read_of_evicted_records_loads_a_bounded_range_ahead`
+failed without the fix. Two tests required that a replay stays fast although 4% or 5% of the requests are slow.
+That is the bug, so they are gone.
+
+**Runs.**
+
+| Commit, seed | Drain, s | Ratio in the drain | Valid |
+|---|---|---|---|
+| f5592ed, 2701 | 255.8 | 0.94, 0.92, 0.92 | No: the host withheld 7% to 16% of the CPU time, and builds ran during the rejoin phase |
+
+It had no violation, and its pacers stayed at the floor. Three valid runs, and one of `flapping.toml`, are still to
+be made. One run takes 14 minutes, of which the first 10.5 need an idle machine.
+
+**Cost.** The drain took 33 to 36 s in 0.2.0, and 39 to 41 s with one machine per replica, where the ratio was 1.5.
+It now misses the scenario's limits of 30 s, and of 35 s until a checkpoint covers it.
