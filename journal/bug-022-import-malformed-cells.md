@@ -12,10 +12,11 @@ currency code and symbols without letters, and only behind the number.
 is recognized with any symbol, code or name behind it, and with a sign, symbol, code or
 abbreviation before it.
 
-A file that is cut outside quotation marks in its last cell equals a valid file without a final line
-end. Both are refused, unless that cell is quoted, ignored or a currency, of which no prefix is valid.
-`imports::file_that_is_cut_inside_an_unquoted_amount_is_refused` was expected to fail, and passes. A
-complete file without a final line end now needs one.
+A file that is cut outside quotation marks in its last cell equals a valid file without a final
+newline. Refusing every such file was built and reverted: RFC 4180 allows them, spreadsheets write
+them, release 0.2.0 imported them, and 16 of the project's own tests had one. A cut at a line end would
+have stayed undetected all the same. The file is refused if it ends in the only amount that lacks two
+decimals (`unterminated_last_row_is_refused_only_if_its_amount_lacks_the_others_decimals`).
 
 **Tests.** `imports::ambiguous_file_is_named_and_sends_nothing`,
 `imports::unquoted_separator_in_a_row_that_omits_a_cell_is_refused`, and the unit tests of

@@ -14,7 +14,8 @@ text. `十一月` and `一月` still differ, because every encoding that has the
 A wildcard for every character outside ASCII was rejected, because it equates any two Cyrillic or
 Chinese references. So was one for each character that the other reference lacks, which equates those two.
 
-A file that was cut inside its last reference was paid again too. It is now refused for its missing line end.
+A file that was cut inside its last reference was paid again too. That stays: it equals a
+valid file with another reference ([bug 22](bug-022-import-malformed-cells.md)).
 
 **Tests.** `row_is_not_paid_again_whatever_replaced_its_unmappable_characters`, and
 `unmappable_character_can_become_any_text` for every encoding.

@@ -31,8 +31,6 @@ pub struct Table<'a, const N: usize> {
     leading_count: usize,
     header: StringRecord,
     indexes: [Option<usize>; N],
-    /// Whether the last column is read, and a prefix of its cell can be a valid value.
-    needs_final_line_end: bool,
 }
 
 /// Reads `path` as text in the encoding with the WHATWG label `label`.
@@ -72,6 +70,13 @@ impl<'a, const N: usize> Table<'a, N> {
 
     pub fn has_column(&self, column_index: usize) -> bool {
         self.indexes[column_index].is_some()
+    }
+
+    /// Returns whether the column is the last one, and neither a line end nor a quotation mark
+    /// ends the file.
+    pub fn ends_inside_column(&self, column_index: usize) -> bool {
+        self.indexes[column_index] == self.header.len().checked_sub(1)
+            && !self.text.ends_with(['\r', '\n', '"'])
     }
 
     /// Calls `visit` with the line number and cells of each row that is not empty. The cell of an
@@ -131,7 +136,6 @@ impl<'a, const N: usize> Table<'a, N> {
                 check_quoting(&record, text)
             } else {
                 (self.check_shape(&record).and_then(|()| check_quoting(&record, text)))
-                    .and_then(|()| self.check_line_end(&record, text))
                     .and_then(|()| visit(line, &record, text))
             };
             if let Err(error) = result {
@@ -152,18 +156,8 @@ impl<'a, const N: usize> Table<'a, N> {
                 header.iter().position(|name| column.names.contains(&&*normalize_name(name)))
             });
             let mut pairs = columns.iter().zip(indexes);
-            let needs_final_line_end = pairs.clone().any(|(column, index)| {
-                index == header.len().checked_sub(1) && column.names != ["currency"]
-            });
             let is_header = pairs.all(|(column, index)| index.is_some() || !column.is_required);
-            is_header.then_some(Self {
-                text,
-                delimiter,
-                leading_count,
-                header,
-                indexes,
-                needs_final_line_end,
-            })
+            is_header.then_some(Self { text, delimiter, leading_count, header, indexes })
         })
     }
 
@@ -207,20 +201,6 @@ impl<'a, const N: usize> Table<'a, N> {
                 bail!("a row above the header has the account {cell:?}; is it a title or data?");
             }
         }
-        Ok(())
-    }
-
-    /// A file that is cut inside its last cell would pay another amount or account, or under
-    /// another derived id. Only the last record's `text` can lack a line end.
-    fn check_line_end(&self, record: &StringRecord, text: &str) -> Result<()> {
-        let cell = record.iter().next_back().unwrap_or_default();
-        let is_quoted = || text.ends_with(&format!("\"{}\"", cell.replace('"', "\"\"")));
-        ensure!(
-            !self.needs_final_line_end || text.ends_with(['\r', '\n']) || is_quoted(),
-            "the file ends in the cell {} without a line end, and so may be truncated; if it is \
-             complete, add one",
-            quote_cell(cell)
-        );
         Ok(())
     }
 
@@ -368,17 +348,6 @@ mod tests {
         assert_eq!(read_rows(&format!("{header}{row}")).unwrap(), [expected]);
         for length in (1..row.len()).filter(|&length| !row[..length].ends_with("\",")) {
             assert!(read_rows(&format!("{header}{}", &row[..length])).is_err(), "{length}");
-        }
-    }
-
-    #[test]
-    fn file_that_ends_inside_an_unquoted_cell_is_refused() {
-        let (header, row) = ("debit_account,amount,reference\r\n", "sg:1:1,1250.50,a \"b\" 4711");
-        for length in 1..=row.len() {
-            assert!(read_rows(&format!("{header}{}", &row[..length])).is_err(), "{length}");
-        }
-        for text in [&format!("{header}{row}\r\n"), "debit_account,amount,note\nsg:1:1,1,a"] {
-            assert_eq!(read_rows(text).unwrap().len(), 1, "{text:?}");
         }
     }
 

@@ -155,6 +155,7 @@ fn parse_rows(
     if !arguments.no_omitted_cells {
         check_amounts_are_whole(table)?;
     }
+    check_last_amount_is_complete(table)?;
     let separator = match arguments.decimal_separator {
         Some(separator) => Some(separator),
         None => infer_separator(table)?,
@@ -186,6 +187,27 @@ fn check_amounts_are_whole(table: &Table<7>) -> Result<()> {
         );
         Ok(())
     })
+}
+
+/// Many programs write no line end after the last row, so its absence alone shows no truncation.
+fn check_last_amount_is_complete(table: &Table<7>) -> Result<()> {
+    if !table.ends_inside_column(AMOUNT_COLUMN_INDEX) {
+        return Ok(());
+    }
+    let (mut row_count, mut last_line, mut first_short_line) = (0, 0, None);
+    table.visit_rows(|line, [_, _, _, amount, ..]| {
+        if !matches!(amount.trim().as_bytes(), [.., b'.' | b',', b'0'..=b'9', b'0'..=b'9']) {
+            first_short_line.get_or_insert(line);
+        }
+        (row_count, last_line) = (row_count + 1, line);
+        Ok(())
+    })?;
+    ensure!(
+        row_count < 2 || first_short_line != Some(last_line),
+        "line {last_line}: the file may be truncated, because it ends without a line end in the only \
+         amount that lacks two decimals. If it is complete, add a line end"
+    );
+    Ok(())
 }
 
 fn infer_separator(table: &Table<7>) -> Result<Option<DecimalSeparator>> {

@@ -24,7 +24,7 @@ fn format_invoices(payee: &str, year: u32) -> String {
 }
 
 fn add_header(rows: &str) -> String {
-    format!("{},deadline\n{rows}\n", HEADER.trim_end())
+    format!("{},deadline\n{rows}", HEADER.trim_end())
 }
 
 /// Starts one import for each of `contents` at the same time, and returns how many exit with 0.
