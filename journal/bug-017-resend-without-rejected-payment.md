@@ -30,20 +30,19 @@ adds (`iso20022/src/search.rs`).
 | Records with the key | Search |
 |---|---|
 | None, or none with an amount of the message | Nothing more |
-| Few | Their ids are compared with the id of each of the 8,192 indexes, for at most 1,024 `EndToEndId` of a message |
-| More than were read | All 8,192 ids are looked up, for at most 16 `EndToEndId` of a message |
-| Beyond those limits | `PDNG` `NARR`, unless the resend is unchanged. The next resend searches these first |
+| Few | Their ids are compared with the id of each index |
+| More than were read | The id of each index is looked up |
 
-Comparing all 8,192 `EndToEndId` of a message took 16 s in the dev profile on a loaded machine, which
-exceeds a client's timeout. The submission is conditional on that key, or on all the ids, so a concurrent original is seen too. A
+The `EndToEndId` of a message share a budget for each method ([bug 201](bug-201-payroll-after-upgrade.md)).
+The submission is conditional on that key, or on all the ids, so a concurrent original is seen too. A
 client accepts the receipt of a record at any index.
 
 **Tests.** `versions::a_version_2_payment_is_found_after_any_number_of_removals` was expected to fail,
 and passes. `a_large_message_settles_beside_equal_version_2_payments`,
-`a_payment_is_not_paid_after_an_incomplete_search` and
+`payments_with_common_end_to_end_ids_share_the_search_and_settle` and
 `compatibility::payments::version_2_payment_without_ids_is_found_at_the_last_index_of_its_message`
 fail without the search.
 
 **Cost.** Two more index entries for each such record. A new payment without UETR and `TxId` costs
-8,192 hashes or lookups if the bank has such records with its `EndToEndId`, and a pass over their
+up to 8,192 hashes or lookups if the bank has such records with its `EndToEndId`, and a pass over their
 index entries.

@@ -20,8 +20,12 @@ first.
 unnamed intermediary was paid.
 
 **Later.** A record from before version 3 has no date, so a query about the next day's payment with the
-same `TxId` was `ACSC`. A query that quotes a date is now `PDNG` `NARR` for such a record, unless a UETR or
-`ClrSysRef` identifies it. `status::a_query_is_compared_with_the_date_of_a_version_2_payment` was expected
-to fail, and passes. A resend still has the exact status, because the digest covers the date.
+same `TxId` was `ACSC`. A query is now `PDNG` `NARR` if its date had not begun when such a record was paid
+([bug 202](bug-202-earlier-traffic-withheld.md)). A resend still has the exact status, because the digest
+covers the date.
 
-**Limit.** Names are not kept, and cannot be compared.
+**Limit.** Names are not kept, and cannot be compared. Nor can a date that had already begun when a record from
+before version 3 was paid, or the `InstrId` of a version 1 record: the record is the same for the right
+and the wrong value, and refusing both broke ordinary queries.
+`a_query_is_compared_with_a_date_that_had_begun_before_a_version_2_payment` and
+`a_query_is_compared_with_the_instruction_id_of_a_version_1_payment` are expected to fail.

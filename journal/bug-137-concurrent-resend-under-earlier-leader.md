@@ -7,10 +7,10 @@
 **Cause.** The follower silently dropped the precondition, which that leader cannot check.
 
 **Fix.** No precondition is dropped. The lookup reports such a leader, and a new flagged payment is
-then `PDNG` `NARR`. If the leader changes after the lookup, the message is resolved again.
+then refused. If the leader changes after the lookup, the message is resolved again.
 
-**Tests.** `resends::a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release` fails if the
-payment is not withheld. No test covered the replica's part, so
+**Tests.** `resends::a_flagged_resend_is_refused_until_its_original_arrives_at_version_2` fails if the
+payment is not refused, which is now the rule under any leader. No test covered the replica's part, so
 `preconditions::conditional_write_is_refused_if_the_leader_turns_out_to_run_an_earlier_release` was added.
 It fails if the follower drops the precondition, and if the lookup does not report the leader. The
 reproduction with a 0.2.0 leader now pays each of its 50 pairs once.

@@ -19,11 +19,10 @@ An earlier record beyond those ids was still `AG09`.
 
 **Fix.** A query uses the search of [bug 17](bug-017-resend-without-rejected-payment.md). Each such record has its key
 in the scope of the receiving bank too, so the other members' ids are looked up only if they can
-match. A query whose search is incomplete is `PDNG` `NARR`.
+match. A query without a match is `PDNG` `NARR` if it searched fewer than 256 indexes.
 
 **Tests.** `a_version_2_payment_is_found_after_any_number_of_unrecorded_ones` was expected to fail, and
 passes. `a_payment_is_not_denied_after_an_incomplete_search` and the cluster test of bug 17 fail without
 the search.
 
-**Cost.** One pacs.028 can search 128 pairs of `MsgId` and a common `EndToEndId` among sent payments,
-and 256 divided by the number of members among received ones. Further ones need another message.
+**Cost.** Up to 8,192 lookups for a query with a common `EndToEndId`, within a budget for each pacs.028.

@@ -25,8 +25,16 @@ amount.
 `versions::a_payment_whose_id_release_0_1_has_shortened_is_not_paid_again_under_another_uetr`.
 
 **Cost.** One more index entry for a record with an origin. A flagged first delivery in a series of equal
-payments with one `EndToEndId` is `PDNG` `NARR`, and so is the unchanged repetition of a rejected, flagged
-payment under a new UETR. Each needs a new `EndToEndId`.
+payments with one `EndToEndId` is `PDNG` `NARR`, and so is the repetition of a rejected, flagged
+payment under its `MsgId` or `TxId`. Each needs a new `EndToEndId`.
+
+**Later.** An independent test of these fixes found two more. Case 2 was still paid twice if the resend
+also replaced `TxId`; an equal `MsgId` and content now count whatever the UETR and `TxId` are. And a
+version 1 record with a UETR and no `EndToEndId` was paid again under a new UETR, although the flagged
+resend kept `TxId`. Such a summary now has a key for its unknown ids. The test of case 2 and
+`a_summary_with_only_a_uetr_is_not_paid_again_by_a_flagged_resend_with_another` failed without the fix.
+A flagged first delivery without `EndToEndId` is `AM05` if it equals such a summary, and `PDNG` `NARR` if
+more than 8 have its amount.
 
 **Limit.** A record without an origin has no trace of its `MsgId` that a key could hold. A resend that
 adds its `EndToEndId` and a UETR shares no id with it, which is the limit of

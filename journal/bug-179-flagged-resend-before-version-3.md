@@ -8,7 +8,9 @@ overtook its original, and both were paid.
 **Cause.** Only version 3 keeps the flag. A new flagged payment was withheld only under a leader of an
 earlier release.
 
-**Fix.** It is `PDNG` `NARR` until version 3 is active.
+**Fix.** Its message gets 503 until version 3 is active. The first fix answered `PDNG` `NARR`, which a client
+of release 0.2 takes for a hold: its command exited with 0, and nothing paid the payment.
+`a_flagged_payment_that_may_be_new_is_refused_before_version_3` fails with that answer.
 
 | Alternative | Why not |
 |---|---|
@@ -21,4 +23,8 @@ without the fix. `payment_of_release_0_2_0_is_not_paid_again_under_another_uetr`
 payment to settle at version 2. It now requires that after the activation.
 
 **Cost.** Between the upgrade and the activation, a flagged resend whose original was lost settles only
-if the bank sends it without the flag. A recorded payment keeps its status.
+if the bank sends it without the flag. A message of only recorded payments gets their statuses.
+
+**Limit.** An unflagged payment that may be a recorded one is `PDNG` `NARR` at every version, and a client of
+release 0.2 counts it as accepted. A 503 would hide the message's other statuses and ask for a resend
+that cannot succeed, and `RJCT` could be false.

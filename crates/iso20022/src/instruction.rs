@@ -46,8 +46,6 @@ pub struct Instruction {
     /// Without UETR and `TxId`: the first transfer ids of this `MsgId` and `EndToEndId`, and then
     /// those that [`extend_lookup`](crate::extend_lookup) has added.
     pub(crate) sibling_ids: Option<Arc<[TransferId]>>,
-    /// Whether a record of this payment can have an id that `sibling_ids` lacks.
-    pub(crate) is_search_incomplete: bool,
     /// The transfer id that `TxId` would determine, if the UETR determines another.
     pub(crate) id_without_uetr: Option<TransferId>,
     /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
@@ -128,6 +126,16 @@ impl Instruction {
         matches!(self.resolution, Resolution::New(_) | Resolution::Rejected(..))
     }
 
+    /// Returns whether the message must be refused, because the payment is flagged and may be new, and
+    /// `version` cannot keep the flag by which a delayed original is recognized.
+    pub fn needs_later_version(&self, version: ProtocolVersion) -> bool {
+        matches!(
+            self.resolution,
+            Resolution::New(_) | Resolution::Unrecorded(PaymentStatus::Unknown(_))
+        ) && self.origin.is_flagged
+            && version < ProtocolVersion::V3
+    }
+
     /// Returns whether the payment's outcome depends on the time.
     pub fn has_schedule(&self) -> bool {
         matches!(self.resolution, Resolution::New(_))
@@ -181,14 +189,13 @@ impl Instruction {
         })
     }
 
-    /// Without UETR and `TxId`: returns the transfer id, independent of the payment's index, under
-    /// which it is rejected if another payment has [`Self::id`].
+    /// Without UETR and `TxId`: returns the transfer id, independent of what a resend may
+    /// change, under which it is rejected if another payment has [`Self::id`].
     pub(crate) fn derive_rejection_id(&self) -> Option<TransferId> {
         self.sibling_ids.as_ref()?;
         let fingerprint = u64::from_be_bytes(self.fingerprint).to_string();
-        let mut parts = vec!["rejection", &fingerprint];
-        let texts = [&self.details.instruction_id, &self.settlement_date];
-        parts.extend(texts.map(|text| text.as_deref().unwrap_or_default()));
+        let date = self.settlement_date.as_deref().unwrap_or_default();
+        let mut parts = vec!["rejection", &fingerprint, date];
         let accounts = self.message.settlement_accounts.iter().map(String::as_str);
         parts.extend(accounts);
         Some(hash_ids(&parts))

@@ -245,7 +245,6 @@ impl PaymentReader<'_> {
                 settlement_date: date.map(str::to_owned),
                 message: self.message.clone(),
                 sibling_ids,
-                is_search_incomplete: false,
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 resolution: Resolution::New(id),

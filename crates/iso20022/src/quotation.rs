@@ -8,7 +8,7 @@ use zledger_types::{
 use crate::amount::read_amount;
 use crate::party::{NamedAccount, Party};
 use crate::resemblance::are_different;
-use crate::schedule::parse_day;
+use crate::schedule::{get_latest_day, parse_day};
 use crate::xml::Element;
 use crate::{PaymentIds, ReasonCode, StatusReason};
 
@@ -125,11 +125,12 @@ impl Quotation {
             && transfer.get_payment().is_some_and(|payment| payment.summary.is_some())
     }
 
-    /// Returns whether only the quoted date can tell `transfer` from another payment with its ids,
-    /// and `transfer` has no record of it.
-    pub fn has_unverified_date(&self, transfer: &Transfer) -> bool {
-        (self.settlement_day.is_some() && self.transfer_id.is_none())
-            && transfer.get_payment().is_some_and(|it| it.uetr.is_none() && it.origin.is_none())
+    /// Returns whether the quoted date had begun in no time zone at the Unix time `time_ms`, and
+    /// only that date can tell `transfer`, which lacks it, from another payment with its ids.
+    pub fn has_date_after(&self, transfer: &Transfer, time_ms: u64) -> bool {
+        self.settlement_day.is_some_and(|day| i64::from(day) > get_latest_day(time_ms))
+            && self.transfer_id.is_none()
+            && transfer.get_payment().is_some_and(|it| it.may_lack_date())
     }
 
     /// A transfer that was sent as JSON has no further ids. Its `reference` stands for `EndToEndId`.

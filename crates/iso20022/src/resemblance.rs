@@ -60,6 +60,7 @@ impl Instruction {
             }
             ids.retain(|id| matches!(id, SharedId::Transaction(_)));
         } else if !has_end_to_end_id {
+            ids.extend((has_uetr && !ids.is_empty()).then_some(SharedId::UNKNOWN_TRANSACTION_ID));
             ids.push(SharedId::Absent { has_uetr: false });
             ids.extend((!has_uetr).then_some(SharedId::Absent { has_uetr: true }));
         } else if details.end_to_end_id.len() > MAX_PAYMENT_ID_LENGTH {
@@ -106,8 +107,8 @@ impl Instruction {
             !matches!(id, SharedId::Absent { .. }) && other.list_shared_ids().any(|it| it == id)
         });
         let has_same_end_to_end_id = own.get_end_to_end_id() == other.get_end_to_end_id();
-        let has_same_message =
-            other.origin.is_some_and(|it| it.message_digest == self.origin.message_digest);
+        let has_same_message = !has_other_end_to_end_id
+            && other.origin.is_some_and(|it| it.message_digest == self.origin.message_digest);
         if self.origin.is_flagged {
             // A rejection is final, so the status of the original does not matter.
             let has_matching_ids = has_same_transaction_id || (has_shared_id && !has_replaced_id);
@@ -125,9 +126,7 @@ impl Instruction {
                 || other.origin.is_some_and(|it| other.compute_fingerprint(it) == self.fingerprint)
             {
                 Resemblance::Duplicate
-            } else if may_have_other_date
-                && (has_same_end_to_end_id || (has_same_message && !has_replaced_id))
-            {
+            } else if may_have_other_date && (has_same_end_to_end_id || has_same_message) {
                 Resemblance::Ambiguous
             } else {
                 Resemblance::Distinct
@@ -151,16 +150,16 @@ impl Instruction {
         {
             Resemblance::Duplicate
         } else if has_same_content
-            && ((has_shared_id && has_same_reference)
-                || ((has_shared_id || has_same_message) && !has_replaced_id))
+            && (has_same_message || (has_shared_id && (has_same_reference || !has_replaced_id)))
         {
             Resemblance::Ambiguous
         } else {
             Resemblance::Distinct
         };
-        match (is_paid(record), has_same_content) {
+        // The original of a rejected resend must stay unpaid, and its repetition must settle.
+        let is_repetition = has_replaced_id && !has_same_transaction_id && !has_same_message;
+        match (is_paid(record), has_same_content && !is_repetition) {
             (true, _) => resemblance,
-            // The original of a rejected resend must stay unpaid, and its repetition must settle.
             (false, true) => resemblance.min(Resemblance::Ambiguous),
             (false, false) => Resemblance::Distinct,
         }

@@ -5,7 +5,7 @@
 //! that the keys of the lookup have no newer record, so that concurrent messages see each other.
 //!
 //! Wherever a search is incomplete, ambiguous or unordered, nothing is paid or recorded, and the
-//! status says so.
+//! status says so. The exception is the depth of a [`Search`].
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -70,36 +70,37 @@ pub fn extend_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool
         groups[index].push(instruction);
     }
     let scan_count = groups.extract_if(.., |group| group[0].has_all_sibling_ids()).count();
-    let mut search = Search::new(records, limits, false, MAX_SCAN_COUNT.saturating_sub(scan_count));
-    // An unchanged resend keeps its status without a search, so the other payments come first.
+    let scan_budget = MAX_SCAN_COUNT.saturating_sub(scan_count) * MAX_BATCH_SIZE;
+    let mut search = Search::new(records, limits, false, scan_budget);
+    // A payment with a record at its index is not paid again, so the other payments come first.
     let is_resend = |instruction: &&mut Instruction| {
-        records.get_by_id(instruction.id).iter().any(|record| {
-            let is_summary = record.transfer.get_payment().is_some_and(|it| it.summary.is_some());
-            (is_summary || instruction.has_instruction_id_of(record))
-                && instruction.is_recorded_as(&record.transfer)
-        })
+        let found = records.get_by_id(instruction.id);
+        found.iter().any(|record| instruction.is_recorded_as(&record.transfer))
     };
-    let mut groups = Vec::from_iter(groups.into_iter().map(|it| (it.iter().all(is_resend), it)));
-    groups.sort_by_key(|&(is_resent, _)| is_resent);
+    let resent_groups = Vec::from_iter(groups.extract_if(.., |it| it.iter().all(is_resend)));
     let mut has_changed = false;
-    for (is_resent, group) in groups {
-        let (Some(sequence), Some(ids)) = (group[0].get_id_sequence(), &group[0].sibling_ids)
-        else {
-            continue;
-        };
-        let known_ids = HashSet::<_>::from_iter(ids.iter().copied());
-        let amounts = HashSet::<_>::from_iter(group.iter().map(|it| it.amount));
-        let found = search
-            .list_ids(&sequence, |it| amounts.contains(&it.amount) && !known_ids.contains(&it.id));
-        let new_ids = found.iter().flatten().filter(|id| !known_ids.contains(id));
-        let ids: Arc<[_]> = ids.iter().chain(new_ids).copied().collect();
-        has_changed |= ids.len() > known_ids.len();
-        for instruction in group {
-            instruction.sibling_ids = Some(ids.clone());
-            instruction.is_search_incomplete = found.is_none() && !is_resent;
+    for groups in [groups, resent_groups] {
+        let sequences = Vec::from_iter(groups.iter().map(|group| {
+            let amounts = HashSet::<_>::from_iter(group.iter().map(|it| it.amount));
+            let known_ids = collect_sibling_ids(group[0]);
+            let is_needed =
+                move |it: &Transfer| amounts.contains(&it.amount) && !known_ids.contains(&it.id);
+            (group[0].get_id_sequence().expect("each group has sibling ids"), is_needed)
+        }));
+        for (group, found) in groups.into_iter().zip(search.search_sequences(&sequences)) {
+            let known_ids = collect_sibling_ids(group[0]);
+            let new_ids = found.ids.iter().filter(|id| !known_ids.contains(id));
+            let ids = group[0].sibling_ids.as_deref().unwrap_or_default();
+            let ids: Arc<[_]> = ids.iter().chain(new_ids).copied().collect();
+            has_changed |= ids.len() > known_ids.len();
+            group.into_iter().for_each(|it| it.sibling_ids = Some(ids.clone()));
         }
     }
     has_changed
+}
+
+fn collect_sibling_ids(instruction: &Instruction) -> HashSet<TransferId> {
+    instruction.sibling_ids.iter().flat_map(|ids| ids.iter().copied()).collect()
 }
 
 /// Returns the number of records to read for [`extend_lookup`]. After a scan, the ids themselves
@@ -156,7 +157,6 @@ pub fn resolve_payments(
         resent_placeholder_ids: HashSet::new(),
     };
     let mut pending: Vec<_> = payments.iter_mut().flat_map(|it| &mut it.instruction).collect();
-    resolver.run_pass(&mut pending, |_, it| it.is_search_incomplete.then(report_incomplete_search));
     resolver.run_pass(&mut pending, Resolver::find_paid_placeholder_record);
     let mut resends = resolver.run_pass(&mut pending, Resolver::claim_own_record);
     resolver.collect_siblings(&pending);
@@ -352,14 +352,6 @@ impl<'a> Resolver<'a> {
                 Resolution::Rejected(id, reason)
             }
             Some(resolution) => resolution,
-            // An earlier version cannot keep the flag, by which a delayed original is recognized.
-            None if instruction.origin.is_flagged && self.version < ProtocolVersion::V3 => {
-                Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
-                    "nothing was paid now, because before protocol version 3 a delayed original with \
-                     other ids would be paid too. Resend after its activation, or now without the \
-                     flag if the original has the same UETR and TxId or cannot arrive",
-                )))
-            }
             None => {
                 self.add_transaction(instruction, instruction.details.get_transaction_id(), id);
                 Resolution::New(id)
@@ -445,13 +437,6 @@ impl<'a> Resolver<'a> {
         let duplicate_id = remote_id.or_else(|| self.find_copy_in_message(instruction));
         duplicate_id.map(reject).or_else(|| ambiguous_id.map(report_ambiguity))
     }
-}
-
-fn report_incomplete_search() -> Resolution {
-    Resolution::Unrecorded(PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(
-        "nothing was paid now, because the message has too many EndToEndId of payments from before \
-         protocol version 3; resend it, or under the same MsgId only the payments with this one",
-    )))
 }
 
 fn report_ambiguity(id: TransferId) -> Resolution {

@@ -156,6 +156,11 @@ pub(crate) fn parse_day(text: &str) -> Option<u32> {
     u32::try_from(parse_date(split_offset(text).0)? / DAY_MS).ok()
 }
 
+/// Returns the last day since 1970 that has begun in any time zone at the Unix time `time_ms`.
+pub(crate) fn get_latest_day(time_ms: u64) -> i64 {
+    (time_ms as i64 + MAX_OFFSET_MS) / DAY_MS
+}
+
 /// Returns the earliest Unix time that the date and time `text` can mean.
 pub(crate) fn parse_earliest_time_ms(text: &str) -> Option<i64> {
     let (local_text, offset_ms) = split_offset(text);

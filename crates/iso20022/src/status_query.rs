@@ -3,12 +3,12 @@
 //! A payment that is not found is never reported as rejected. It may be on its way, in another
 //! region, or recorded under an id that the query omits.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use uuid::Uuid;
 use zledger_types::{
-    BankId, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, SharedId,
-    Transfer, TransferId, TransferRecord, is_placeholder,
+    BankId, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, SharedId, Transfer,
+    TransferId, TransferRecord, is_placeholder,
 };
 
 use crate::digest::compute_message_digest;
@@ -16,7 +16,7 @@ use crate::identification::read_id;
 use crate::payment::list_transactions;
 use crate::quotation::{QueryContext, Quotation};
 use crate::resemblance::is_paid;
-use crate::search::{IdSequence, Search, compute_record_limits};
+use crate::search::{IdSequence, Search, SearchResult, compute_record_limits};
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
 
@@ -24,6 +24,8 @@ use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionR
 /// [`QuerySearch`]: for a whole pacs.028, and at least for one `TxInf`.
 const SIBLING_ID_BUDGET: usize = 256;
 const MIN_SIBLING_ID_COUNT: usize = 2;
+/// The smallest depth of a [`QuerySearch`] after which a payment is reported as not received.
+const MIN_SEARCH_DEPTH: usize = 256;
 
 /// One `TxInf`.
 #[derive(Debug)]
@@ -33,7 +35,7 @@ pub struct StatusQuery {
     /// Whether the query has the ids from which a new payment's transfer id is derived.
     is_complete: bool,
     is_truncated: bool,
-    /// Whether a [`QuerySearch`] may have missed a payment.
+    /// Whether a [`QuerySearch`] was below [`MIN_SEARCH_DEPTH`].
     is_search_incomplete: bool,
     /// Each id that the payment can have.
     candidate_ids: Vec<TransferId>,
@@ -45,11 +47,13 @@ pub struct StatusQuery {
     message_digests: Vec<[u8; 8]>,
     /// One for each of `message_digests`.
     sequences: Vec<IdSequence>,
+    /// By height: the Unix times of the blocks that have records of `candidate_ids`.
+    block_times_ms: BTreeMap<u64, u64>,
 }
 
 /// The further transfer ids that the payments of a pacs.028 can have, if they were recorded before
-/// protocol version 3. A sequence has `None` if its search is incomplete.
-pub struct QuerySearch(HashMap<IdSequence, Option<Vec<TransferId>>>);
+/// protocol version 3.
+pub struct QuerySearch(HashMap<IdSequence, SearchResult>);
 
 impl QuerySearch {
     /// Returns the keys of the bank that asks, with their limits, whose records [`Self::new`] needs.
@@ -70,41 +74,47 @@ impl QuerySearch {
         max_id_count: usize,
     ) -> Self {
         let limits = Self::compute_key_limits(queries, is_received);
-        let mut search = Search::new(records, limits, is_received, max_id_count / MAX_BATCH_SIZE);
-        let mut found = HashMap::new();
-        for (_, query) in queries.iter().enumerate().filter(|&(index, _)| is_searched(index)) {
-            for sequence in &query.sequences {
-                let is_needed = |it: &Transfer| !query.candidate_ids.contains(&it.id);
-                found.entry(sequence.clone()).or_insert_with(|| {
-                    let mut ids = search.list_ids(sequence, is_needed)?;
-                    ids.retain(|id| !query.candidate_ids.contains(id));
-                    Some(ids)
-                });
-            }
-        }
-        Self(found)
+        let mut search = Search::new(records, limits, is_received, max_id_count);
+        let searched = queries.iter().enumerate().filter(|&(index, _)| is_searched(index));
+        let sequences = HashSet::<_>::from_iter(searched.flat_map(|(_, query)| &query.sequences));
+        // The id at index 0 is a candidate of the query.
+        let sequences = Vec::from_iter(sequences.into_iter().map(|sequence| {
+            let first_id = sequence.list_ids().next();
+            (sequence.clone(), move |it: &Transfer| Some(it.id) != first_id)
+        }));
+        let results = search.search_sequences(&sequences);
+        let remove_first_id = |((sequence, _), mut result): ((IdSequence, _), SearchResult)| {
+            let first_id = sequence.list_ids().next();
+            result.ids.retain(|&id| Some(id) != first_id);
+            (sequence, result)
+        };
+        Self(sequences.into_iter().zip(results).map(remove_first_id).collect())
     }
 
     /// Iterates over the ids to look up.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
-        self.0.values().flatten().flatten().copied()
+        self.0.values().flat_map(|result| &result.ids).copied()
     }
 
-    /// Adds the result to `queries`, given the `records` of [`Self::list_transfer_ids`].
+    /// Adds the result to `queries`, given the `records` of their ids and [`Self::list_transfer_ids`].
     pub fn update_queries<'a>(
         mut self,
         queries: impl Iterator<Item = &'a mut StatusQuery>,
         records: &PaymentRecords,
     ) {
-        for ids in self.0.values_mut().flatten() {
+        for SearchResult { ids, .. } in self.0.values_mut() {
             // One repeat makes a query ambiguous.
             *ids =
                 Vec::from_iter(ids.iter().copied().find(|&id| !records.get_by_id(id).is_empty()));
         }
         for query in queries {
-            for ids in query.sequences.iter().filter_map(|sequence| self.0.get(sequence)) {
-                query.is_search_incomplete |= ids.is_none();
-                query.repeat_ids.extend(ids.iter().flatten());
+            let candidates = query.candidate_ids.iter().flat_map(|&id| records.get_by_id(id));
+            let heights = candidates.map(|record| record.position.height);
+            let times_ms = heights.filter_map(|it| records.block_times_ms.get_key_value(&it));
+            query.block_times_ms.extend(times_ms);
+            for result in query.sequences.iter().filter_map(|sequence| self.0.get(sequence)) {
+                query.is_search_incomplete |= result.depth < MIN_SEARCH_DEPTH;
+                query.repeat_ids.extend(&result.ids);
             }
         }
     }
@@ -121,12 +131,12 @@ impl StatusQuery {
         let end_to_end_id = self.quotation.ids.end_to_end_id.as_deref().unwrap_or_default();
         let compute_key =
             move |&it| PaymentAttribute::Message(it, end_to_end_id, receiver).compute_key();
-        self.list_id_keys().chain(self.message_digests.iter().map(compute_key))
+        self.list_id_keys(receiver).chain(self.message_digests.iter().map(compute_key))
     }
 
     /// Returns the key of the most specific quoted id, which every similar payment has.
-    pub fn get_similarity_key(&self) -> Option<PaymentKey> {
-        self.list_id_keys().next()
+    pub fn get_similarity_key(&self, receiver: Option<BankId>) -> Option<PaymentKey> {
+        self.list_id_keys(receiver).next()
     }
 
     /// Records that [`Self::get_similarity_key`] has more payments than were read.
@@ -135,7 +145,7 @@ impl StatusQuery {
     }
 
     /// Iterates over the keys of payments whose transfer id follows from an id that the query omits.
-    fn list_id_keys(&self) -> impl Iterator<Item = PaymentKey> {
+    fn list_id_keys(&self, receiver: Option<BankId>) -> impl Iterator<Item = PaymentKey> {
         let Quotation { ids, transfer_id, .. } = &self.quotation;
         let [transaction_id, end_to_end_id] = [&ids.transaction_id, &ids.end_to_end_id]
             .map(|id| id.as_deref().filter(|id| !is_placeholder(id)));
@@ -145,7 +155,12 @@ impl StatusQuery {
             .filter(|_| {
                 ids.uetr.is_none() && transfer_id.is_none() && !self.candidate_ids.is_empty()
             })
-            .map(|id| PaymentAttribute::OtherId(id).compute_key())
+            .map(PaymentAttribute::OtherId)
+            .chain(
+                self.has_only_message_id()
+                    .then_some(PaymentAttribute::OwnIdWithPlaceholder(receiver)),
+            )
+            .map(PaymentAttribute::compute_key)
     }
 
     /// Returns whether `transfer`, which the bank has sent, is the payment in question even if the
@@ -197,6 +212,13 @@ impl StatusQuery {
         }
         // The record whose outcome contradicts that of the match, or else a paid one.
         let is_match_paid = matches.first().is_some_and(|record| is_paid(record));
+        let is_identified = matches.first().is_some_and(|record| self.is_identified(record));
+        similar.retain(|record| match record.transfer.get_payment() {
+            Some(payment) if payment.has_own_id() => !is_identified,
+            // Nothing shows that such a summary has a `TxId`, and so can have this `MsgId`.
+            Some(payment) if payment.summary.is_some() => !is_match_paid,
+            _ => true,
+        });
         let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);
         let similar_id = similar.map(|record| Uuid::from(record.transfer.id).simple());
         let detail = match (&matches[..], mismatch, similar_id) {
@@ -204,22 +226,17 @@ impl StatusQuery {
                 "several payments match; give ClrSysRef, OrgnlMsgNmId or OrgnlTxRef, or resend the \
                  message"
             }
-            _ if self.is_search_incomplete => {
-                "too many payments from before protocol version 3 have this EndToEndId; give \
-                 ClrSysRef, or send fewer TxInf"
-            }
             ([record, ..], _, Some(id)) if !is_paid(record) && similar.is_some_and(is_paid) => {
                 &format!("a rejected payment matches, and so does the paid one with ClrSysRef {id}")
             }
             ([_, ..], _, Some(id)) if is_match_paid && !similar.is_some_and(is_paid) => {
                 &format!("a paid payment matches, and so does the rejected one with ClrSysRef {id}")
             }
-            ([record, ..], ..) if !is_paid(record) && self.may_have_missed_original(record) => {
+            ([record, ..], ..) if !is_paid(record) && self.is_truncated && !is_identified => {
                 "a rejected payment matches, but a paid one may too; give OrgnlUETR or ClrSysRef"
             }
-            ([record, ..], ..) if self.quotation.has_unverified_date(&record.transfer) => &format!(
-                "the payment with ClrSysRef {} has these ids, but the chain lacks its date; resend \
-                 the message, or omit IntrBkSttlmDt",
+            ([record, ..], ..) if self.has_later_date(record) => &format!(
+                "the payment with ClrSysRef {} has these ids, but was recorded before IntrBkSttlmDt",
                 Uuid::from(record.transfer.id).simple()
             ),
             ([record, ..], ..) => return Ok(record),
@@ -230,12 +247,12 @@ impl StatusQuery {
             ([], None, None) if !self.is_complete => {
                 "a TxInf needs OrgnlUETR, OrgnlTxId, ClrSysRef, or OrgnlEndToEndId with OrgnlGrpInf"
             }
+            ([], None, None) if self.is_search_incomplete => {
+                "too many payments from before protocol version 3 have this EndToEndId; give \
+                 ClrSysRef, or send fewer TxInf"
+            }
             ([], None, None) if self.is_truncated => {
                 "too many payments have one of these ids; give OrgnlUETR or ClrSysRef"
-            }
-            ([], None, None) if self.has_no_key() => {
-                "no payment without UETR and TxId has these ids, so resending one is safe; for any \
-                 other, give OrgnlUETR or OrgnlTxId"
             }
             ([], None, None) => {
                 let detail = "this region has no payment with these ids; resending it is safe";
@@ -258,16 +275,25 @@ impl StatusQuery {
             || (is_sibling && !self.candidate_ids.contains(&transfer.id))
     }
 
-    fn may_have_missed_original(&self, record: &TransferRecord) -> bool {
-        let instruction_id = self.quotation.ids.instruction_id.as_deref();
-        let is_identified = instruction_id.is_some_and(|id| !is_placeholder(id))
-            && record.transfer.get_payment().is_some_and(|it| !it.is_duplicate());
-        self.is_truncated || (self.has_no_key() && !is_identified)
+    /// Returns whether the quoted date, which `record` lacks, had not begun when that was paid.
+    fn has_later_date(&self, record: &TransferRecord) -> bool {
+        let time_ms = self.block_times_ms.get(&record.position.height);
+        is_paid(record)
+            && time_ms.is_some_and(|&it| self.quotation.has_date_after(&record.transfer, it))
     }
 
-    /// Returns whether only `MsgId` identifies the payment, by which none with its own id is found.
-    fn has_no_key(&self) -> bool {
-        !self.message_digests.is_empty() && self.get_similarity_key().is_none()
+    /// Returns whether the match `record` outweighs payments that share only a placeholder with it.
+    fn is_identified(&self, record: &TransferRecord) -> bool {
+        let instruction_id = self.quotation.ids.instruction_id.as_deref();
+        let has_instruction_id = instruction_id.is_some_and(|id| !is_placeholder(id))
+            && record.transfer.get_payment().is_some_and(|it| !it.is_duplicate());
+        self.has_only_message_id() && (is_paid(record) || has_instruction_id)
+    }
+
+    /// Returns whether the query has `MsgId` and a placeholder in `EndToEndId`, and no own id.
+    fn has_only_message_id(&self) -> bool {
+        let end_to_end_id = self.quotation.ids.end_to_end_id.as_deref();
+        !self.message_digests.is_empty() && end_to_end_id.is_some_and(is_placeholder)
     }
 }
 
@@ -343,5 +369,6 @@ fn create_query(
         placeholder_ids,
         message_digests,
         sequences,
+        block_times_ms: BTreeMap::new(),
     }
 }

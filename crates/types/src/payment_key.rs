@@ -81,6 +81,8 @@ pub enum PaymentAttribute<'a> {
         /// Whether `EndToEndId` is no placeholder.
         has_end_to_end_id: bool,
     },
+    /// A UETR or `TxId` beside a placeholder in `EndToEndId`, and optionally the receiving bank.
+    OwnIdWithPlaceholder(Option<BankId>),
 }
 
 /// Whether a payment has a UETR, and whether it has a `TxId`.
@@ -105,6 +107,8 @@ pub enum SharedId<'a> {
 impl SharedId<'_> {
     /// The `EndToEndId` of a summary that does not have all of it.
     pub const UNKNOWN_END_TO_END_ID: Self = Self::EndToEnd("");
+    /// The `TxId` and `InstrId` of a summary whose only known id is its UETR.
+    pub const UNKNOWN_TRANSACTION_ID: Self = Self::Transaction("");
 }
 
 /// The records to read of one bank.
@@ -125,6 +129,8 @@ pub struct PaymentRecords {
     pub height: u64,
     /// The records of each id that has any, this region's first.
     pub by_id: BTreeMap<TransferId, Vec<TransferRecord>>,
+    /// By height: the Unix time of each block with a record of `by_id` that may lack its date.
+    pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
     /// The ids that other regions have confirmed as used there.
@@ -206,6 +212,11 @@ impl PaymentDetails {
         })
     }
 
+    /// Returns whether a settlement date can identify the payment without being recorded.
+    pub fn may_lack_date(&self) -> bool {
+        self.uetr.is_none() && self.origin.is_none()
+    }
+
     /// Returns whether the payment was rejected as a duplicate, and so is the original of no other.
     pub fn is_duplicate(&self) -> bool {
         self.rejection_code.as_deref() == Some("AM05")
@@ -281,6 +292,14 @@ impl Transfer {
             .extend(payment.origin.map(|it| PaymentAttribute::from_origin(it, has_end_to_end_id)));
         if payment.end_to_end_id.is_empty() {
             let id = SharedId::UNKNOWN_END_TO_END_ID;
+            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
+        }
+        if payment.has_own_id() && !has_end_to_end_id {
+            let receivers = [None, Some(self.credit_account.bank())];
+            attributes.extend(receivers.map(PaymentAttribute::OwnIdWithPlaceholder));
+        }
+        if payment.summary.is_some() && payment.uetr.is_some() && !has_end_to_end_id {
+            let id = SharedId::UNKNOWN_TRANSACTION_ID;
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
         }
         for id in payment.list_shared_ids() {

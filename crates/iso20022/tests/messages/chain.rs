@@ -50,9 +50,11 @@ impl Chain {
             ..PaymentRecords::default()
         };
         let ids = HashSet::<_>::from_iter(&lookup.ids);
+        let time_ms = Ledger::new().time.as_millisecond() as u64;
         for record in &self.records {
             if ids.contains(&record.transfer.id) {
                 found.by_id.insert(record.transfer.id, vec![record.clone()]);
+                found.block_times_ms.insert(record.position.height, time_ms);
             }
             for key in record.transfer.list_payment_keys() {
                 if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
@@ -74,7 +76,7 @@ impl Chain {
         let keys = QuerySearch::compute_key_limits(&queries, false);
         let found = self.find_payments(&PaymentLookup { keys, ..PaymentLookup::default() });
         let search = QuerySearch::new(&queries, |_| true, &found, false, max_id_count);
-        let ids = search.list_transfer_ids().collect();
+        let ids = search.list_transfer_ids().chain(queries[0].list_transfer_ids()).collect();
         let found = self.find_payments(&PaymentLookup { ids, ..PaymentLookup::default() });
         search.update_queries(queries.iter_mut(), &found);
         let [query] = queries;
@@ -87,7 +89,7 @@ impl Chain {
         format_status(&query.create_report(&records, Ledger::new().get_query_context()).status)
     }
 
-    /// Returns the statuses of the payments in `message`.
+    /// Returns the statuses of the payments in `message`, or `503` if it is refused.
     pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
         let mut payments = parse_payments(message).unwrap();
         let mut found = self.find_payments(&create_lookup(&payments));
@@ -95,6 +97,13 @@ impl Chain {
             found = self.find_payments(&create_lookup(&payments));
         }
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
+        if payments
+            .iter()
+            .flat_map(|it| &it.instruction)
+            .any(|it| it.needs_later_version(ledger.version))
+        {
+            return "503".to_owned();
+        }
         let statuses = payments.into_iter().map(|payment| {
             let instruction = payment.instruction.as_ref().ok().filter(|it| it.is_recorded());
             let record = instruction.map(|it| self.record_transfer(ledger.create_transfer(it)));

@@ -3,7 +3,10 @@
 use zledger_types::ProtocolVersion;
 
 use crate::chain::Chain;
-use crate::resends::{create_latest_ledger, format_flagged_message, format_payment, list_ledgers};
+use crate::resends::{
+    create_latest_ledger, format_dated_payment, format_flagged_message, format_payment,
+    list_ledgers,
+};
 use crate::support::{Ledger, format_message};
 use crate::versions::add_history;
 
@@ -27,19 +30,22 @@ fn a_rejected_copy_does_not_answer_for_its_original() {
     }
 }
 
-fn query_after_invalid_payments(ledger: &Ledger, invalid_count: usize) -> String {
-    let (mut chain, valid) = (Chain::default(), format_payment("EndToEndId=E"));
+fn query_after_invalid_payments(ledger: &Ledger, id: &str, invalid_count: usize) -> String {
+    let (mut chain, valid) = (Chain::default(), format_payment(&format!("EndToEndId={id}")));
+    assert_eq!(chain.answer_query(&format_query(id)), "PDNG AG09");
     let payments = [vec![valid.replace("12.50", "0"); invalid_count], vec![valid]].concat();
     chain.submit_message(ledger, &format_message(&payments));
-    chain.answer_query(&format_query("E"))
+    chain.answer_query(&format_query(id))
 }
 
 #[test]
 fn a_payment_is_found_after_unrecorded_ones() {
-    for ledger in list_ledgers() {
-        assert_eq!(query_after_invalid_payments(&ledger, 200), "PDNG NARR");
+    for id in ["E", "NOTPROVIDED"] {
+        for ledger in list_ledgers() {
+            assert_eq!(query_after_invalid_payments(&ledger, id, 200), "PDNG NARR");
+        }
+        assert_eq!(query_after_invalid_payments(&create_latest_ledger(), id, 1000), "PDNG NARR");
     }
-    assert_eq!(query_after_invalid_payments(&create_latest_ledger(), 1000), "PDNG NARR");
 }
 
 #[test]
@@ -64,7 +70,57 @@ fn a_payment_is_not_denied_after_an_incomplete_search() {
     let mut chain = Chain::default();
     add_history(&mut chain, &Ledger::new(), &[format_payment("EndToEndId=E")], 20);
     let answer_query = |id_count| chain.answer_query_with_limit(&format_query("E"), id_count);
-    assert_eq!([8191, 8192].map(answer_query), ["PDNG NARR", "PDNG AG09"]);
+    assert_eq!([255, 256].map(answer_query), ["PDNG NARR", "PDNG AG09"]);
+}
+
+#[test]
+fn a_recorded_payment_is_reported_after_an_incomplete_search() {
+    let (mut chain, payments) = (Chain::default(), [format_payment("EndToEndId=E")]);
+    add_history(&mut chain, &Ledger::new(), &payments, 20);
+    chain.submit_message(&create_latest_ledger(), &format_message(&payments));
+    assert_eq!(chain.answer_query_with_limit(&format_query("E"), 0), "ACSC");
+}
+
+#[test]
+fn a_rejected_summary_of_another_message_does_not_hide_its_correction() {
+    let ledger = Ledger { version: ProtocolVersion::V1, ..Ledger::new() };
+    let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
+    add_history(&mut chain, &ledger, &[payment.replace("CCCCDEFF", "ZZZZDEFF")], 1);
+    chain.submit_message(&ledger, &format_message(&[payment]));
+    assert_eq!((chain.records.len(), &*chain.answer_query(&format_query("E"))), (2, "ACSC"));
+}
+
+/// Queries a payment of version 2 that is dated 1 March and recorded at noon UTC on 2 March.
+fn query_version_2_payment(day: u8) -> String {
+    let (mut chain, payments) = (Chain::default(), format_dated_payment("EndToEndId=E TxId=T", 1));
+    chain.submit_message(&Ledger::new(), &format_message(&payments));
+    let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt>");
+    chain.answer_query(&format!("<OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{date}</OrgnlTxRef>"))
+}
+
+#[test]
+fn a_query_is_compared_with_the_date_of_a_version_2_payment() {
+    assert_eq!([1, 4].map(query_version_2_payment), ["ACSC", "PDNG NARR"]);
+}
+
+/// A known issue: only version 3 keeps the date, and the record is the same for both dates.
+#[test]
+#[should_panic(expected = "the answer is about another payment")]
+fn a_query_is_compared_with_a_date_that_had_begun_before_a_version_2_payment() {
+    assert_ne!(query_version_2_payment(2), "ACSC", "the answer is about another payment");
+}
+
+/// A known issue: a summary has no trace of `InstrId`, so this equals the query for the paid one.
+#[test]
+#[should_panic(expected = "the answer is about another payment")]
+fn a_query_is_compared_with_the_instruction_id_of_a_version_1_payment() {
+    let ledger = Ledger { version: ProtocolVersion::V1, ..Ledger::new() };
+    let invalid = format_payment("InstrId=2 EndToEndId=E").replace("12.50", "0");
+    let (mut chain, payments) =
+        (Chain::default(), [format_payment("InstrId=1 EndToEndId=E"), invalid]);
+    assert_eq!(chain.submit_message(&ledger, &format_message(&payments)), "ACSC, RJCT AM01");
+    let status = chain.answer_query(&(format_query("E") + "<OrgnlInstrId>2</OrgnlInstrId>"));
+    assert_ne!(status, "ACSC", "the answer is about another payment");
 }
 
 #[test]
@@ -84,6 +140,32 @@ fn a_query_by_message_id_does_not_deny_a_payment_with_its_own_id() {
         let query = format_query("NOTPROVIDED") + "<OrgnlInstrId>I</OrgnlInstrId>";
         assert_eq!(chain.answer_query(&query), "PDNG NARR", "{id}");
     }
+}
+
+#[test]
+fn a_placeholder_query_is_answered_if_no_payment_with_its_own_id_fits() {
+    for ledger in list_ledgers() {
+        let (mut chain, query) = (Chain::default(), format_query("NOTPROVIDED"));
+        let payment = format_payment("EndToEndId=NOTPROVIDED");
+        add_history(
+            &mut chain,
+            &ledger,
+            &[payment.clone(), format_payment("EndToEndId=E UETR=1")],
+            2,
+        );
+        assert_eq!(chain.answer_query(&query), "PDNG AG09");
+        chain.submit_message(&ledger, &format_message(&[payment.replace("CCCCDEFF", "ZZZZDEFF")]));
+        assert_eq!(chain.answer_query(&query), "RJCT RC04");
+    }
+}
+
+#[test]
+fn a_paid_placeholder_payment_is_reported_beside_a_rejected_one_with_a_uetr() {
+    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
+    let rejected = format_payment("EndToEndId=NOTPROVIDED UETR=1").replace("CCCCDEFF", "ZZZZDEFF");
+    add_history(&mut chain, &ledger, &[rejected], 1);
+    chain.submit_message(&ledger, &format_message(&[format_payment("EndToEndId=NOTPROVIDED")]));
+    assert_eq!(chain.answer_query(&format_query("NOTPROVIDED")), "ACSC");
 }
 
 #[test]

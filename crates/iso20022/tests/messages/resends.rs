@@ -165,6 +165,9 @@ fn a_payment_that_is_rejected_for_its_index_stays_rejected() {
         let statuses = [&both[..1], &both[1..], &both, &both[1..]]
             .map(|it| chain.submit_message(&ledger, &format_message(it)));
         assert_eq!(statuses, ["ACSC", "RJCT AM05", "ACSC, RJCT AM05", "RJCT AM05"]);
+        let renewed = format_message(&both).replace("<InstrId>", "<InstrId>R-");
+        let statuses = chain.submit_message(&ledger, &renewed);
+        assert_eq!((&*statuses, chain.count_settled()), ("ACSC, RJCT AM05", 1));
     }
 }
 
@@ -202,12 +205,12 @@ fn a_resend_may_have_the_elements_of_any_schema_version() {
 }
 
 #[test]
-fn a_flagged_payment_is_not_paid_under_a_leader_of_an_earlier_release() {
-    let mut chain = Chain { has_earlier_leader: true, ..Chain::default() };
+fn a_flagged_resend_is_refused_until_its_original_arrives_at_version_2() {
+    let mut chain = Chain::default();
     let original = format_message(&[format_payment("EndToEndId=E TxId=T UETR=1")]);
     let resend = format_flagged_message(&[format_payment("EndToEndId=E TxId=T")]);
     let statuses = [&resend, &original, &resend].map(|it| chain.submit_message(&Ledger::new(), it));
-    assert_eq!(statuses, ["PDNG NARR", "ACSC", "RJCT AM05"]);
+    assert_eq!(statuses, ["503", "ACSC", "RJCT AM05"]);
 }
 
 /// A known issue: to prevent it, every payment with a `TxId` would have to wait for the upgrade.
@@ -273,7 +276,7 @@ fn a_payment_that_repeats_a_whole_message_is_told_apart_by_its_instruction_id() 
     );
 }
 
-fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
+pub fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
     let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt><ChrgBr>");
     [format_payment(ids).replace("<ChrgBr>", &date)]
 }
@@ -304,9 +307,14 @@ fn a_flagged_resend_with_a_renewed_date_is_paid_once() {
 
 #[test]
 fn a_flagged_resend_that_adds_or_drops_its_end_to_end_id_is_paid_once() {
-    for [original, resend] in [["NOTPROVIDED", "E"], ["E", "NOTPROVIDED"]] {
-        let original = format_message(&[format_payment(&format!("EndToEndId={original}"))]);
-        let payment = format_payment(&format!("EndToEndId={resend} UETR=1"));
+    for [original, resend] in [
+        ["NOTPROVIDED", "E"],
+        ["E", "NOTPROVIDED"],
+        ["NOTPROVIDED InstrId=I TxId=T-1", "E InstrId=I TxId=T-2"],
+        ["E TxId=T-1", "NOTPROVIDED TxId=T-2"],
+    ] {
+        let original = format_message(&format_dated_payment(&format!("EndToEndId={original}"), 1));
+        let [payment] = format_dated_payment(&format!("EndToEndId={resend} UETR=1"), 1);
         let resend = format_flagged_message(&[payment]).replace("M-2", "M-1");
         let distinct = resend.replace("Erika", "Max").replace("00000001", "00000002");
         for messages in [[&original, &resend], [&resend, &original]] {
@@ -328,6 +336,32 @@ fn a_flagged_resend_that_overtakes_its_original_is_paid_once_at_every_version() 
             chain.submit_message(&ledger, &format_message(&original));
             assert_eq!(chain.count_settled(), 1, "{} {ids:?}", ledger.version);
         }
+    }
+}
+
+#[test]
+fn a_flagged_payment_that_may_be_new_is_refused_before_version_3() {
+    let mut chain = Chain::default();
+    let [first, second] =
+        [1, 2].map(|day| format_dated_payment(&format!("EndToEndId=RENT TxId=T-{day}"), day));
+    chain.submit_message(&Ledger::new(), &format_message(&first));
+    let statuses = [first, second]
+        .map(|it| chain.submit_message(&Ledger::new(), &format_flagged_message(&it)));
+    assert_eq!(statuses, ["ACSC", "503"]);
+}
+
+#[test]
+fn a_rejected_flagged_payment_settles_when_it_is_repeated_with_new_ids() {
+    for ids in ["InstrId=I-# TxId=T-# UETR=#", "UETR=#", "TxId=T-#"] {
+        let [first, second] = ["1", "2"]
+            .map(|it| [format_payment(&format!("EndToEndId=E {}", ids.replace('#', it)))]);
+        let ledger = create_latest_ledger();
+        let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
+        assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&first)), "RJCT AM04");
+        chain.max_settled_count = None;
+        let repetition = format_message(&second);
+        assert_eq!(chain.submit_message(&ledger, &repetition.replace("M-1", "M-2")), "PDNG NARR");
+        assert_eq!(chain.submit_message(&ledger, &repetition), "ACSC", "{ids}");
     }
 }
 

@@ -212,25 +212,13 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
 
 #[test]
 fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
-    let transfer = crate::versions::create_placeholder_transfer();
+    let reference = Some("NOTPROVIDED [pacs.008 digest=084e4a751f1abe8f]".into());
+    let transfer = Transfer { reference, ..crate::versions::create_placeholder_transfer() };
     let query = "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId>\
-                 </OrgnlGrpInf><OrgnlEndToEndId>E-1</OrgnlEndToEndId>\
+                 </OrgnlGrpInf><OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>\
                  <OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
     assert_eq!(answer_query(query, &[]), "PDNG AG09");
     assert_eq!(answer_query(query, &[transfer]), "PDNG NARR");
-}
-
-#[test]
-fn a_query_is_compared_with_the_date_of_a_version_2_payment() {
-    let date = "<IntrBkSttlmDt>2026-03-01</IntrBkSttlmDt>";
-    let edit =
-        (&*format!("<UETR>{UETR}</UETR></PmtId>"), &*format!("<TxId>T</TxId></PmtId>{date}"));
-    let transfer =
-        Ledger::new().create_transfer(&parse_instruction(edit_message(&[edit])).unwrap());
-    let query = format!("<OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{date}</OrgnlTxRef>");
-    let transfers = [transfer];
-    assert_eq!(answer_query(&query.replace("03-01", "03-02"), &transfers), "PDNG NARR");
-    assert_eq!(answer_query(&query.replace(date, ""), &transfers), "ACSC");
 }
 
 /// A known issue: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.

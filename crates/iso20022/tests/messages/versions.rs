@@ -7,7 +7,7 @@ use zledger_iso20022::{Camt053Encoder, convert_payment, resolve_payments};
 use zledger_types::{PaymentRecords, ProtocolVersion, RegionId, Transfer};
 
 use crate::chain::Chain;
-use crate::resends::create_latest_ledger;
+use crate::resends::{create_latest_ledger, format_flagged_message, format_payment};
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_transaction,
     get_resend_status, parse_instruction, parse_payments,
@@ -299,26 +299,62 @@ fn a_large_message_settles_beside_equal_version_2_payments() {
     original.push(payments[1099].clone());
     chain.submit_message(&Ledger::new(), &format_message(&original));
     let (ledger, message) = (create_latest_ledger(), format_message(&payments));
-    let expected = [&["ACSC"; 1024][..], &["PDNG NARR"; 76]].concat().join(", ");
-    assert_eq!((chain.submit_message(&ledger, &message), chain.count_settled()), (expected, 2125));
-    let statuses = chain.submit_message(&ledger, &message);
-    assert_eq!((statuses, chain.count_settled()), (["ACSC"; 1100].join(", "), 2200));
+    // The payment that has moved is identified only by its `InstrId`.
+    for (message, expected_count) in
+        [(message.clone(), 1100), (message.replace("I-1", "I-2"), 1099)]
+    {
+        let settled_count = chain.submit_message(&ledger, &message).matches("ACSC").count();
+        assert_eq!((settled_count, chain.count_settled()), (expected_count, 2200));
+    }
+}
+
+/// Records a payroll of `payment_count` payments for each of `period_count` periods at version 2,
+/// and the last payment after `invalid_count` invalid ones. Then sends the whole payroll under the
+/// `MsgId` of that message, and returns the numbers of `ACSC` and of new records.
+fn submit_corrected_payroll(
+    payment_count: usize,
+    period_count: usize,
+    invalid_count: usize,
+) -> (usize, usize) {
+    let (ledger, payments) = (Ledger::new(), list_distinct_payments(payment_count));
+    let mut chain = Chain::default();
+    for period in 0..period_count {
+        let message = format_message(&payments).replace("M-1", &format!("H-{period}"));
+        for payment in parse_payments(message).unwrap() {
+            chain.record_transfer(ledger.create_transfer(&payment.instruction.unwrap()));
+        }
+    }
+    let mut original = vec![payments[payment_count - 1].replace("12.50", "0"); invalid_count];
+    original.push(payments[payment_count - 1].clone());
+    chain.submit_message(&ledger, &format_message(&original));
+    let record_count = chain.records.len();
+    let statuses = chain.submit_message(&create_latest_ledger(), &format_message(&payments));
+    (statuses.matches("ACSC").count(), chain.records.len() - record_count)
 }
 
 #[test]
-fn a_payment_is_not_paid_after_an_incomplete_search() {
-    let (mut chain, payments) = (Chain::default(), list_distinct_payments(17));
-    for index in 0..257 {
-        let message = format_message(&payments).replace("M-1", &format!("H-{index}"));
-        for payment in parse_payments(message).unwrap() {
-            chain.record_transfer(Ledger::new().create_transfer(&payment.instruction.unwrap()));
-        }
-    }
-    let ledger = create_latest_ledger();
-    let statuses = chain.submit_message(&ledger, &format_message(&payments));
-    assert_eq!(statuses, "ACSC, ".repeat(16) + "PDNG NARR");
-    assert_eq!(chain.submit_message(&ledger, &format_message(&payments)), ["ACSC"; 17].join(", "));
-    assert_eq!(chain.count_settled(), 258 * 17);
+fn payments_with_common_end_to_end_ids_share_the_search_and_settle() {
+    assert_eq!(submit_corrected_payroll(17, 257, 1900), (17, 16));
+}
+
+/// A known issue: an exact search would take up to 67 million lookups for each ordinary payroll.
+#[test]
+#[should_panic(expected = "a payment is paid twice")]
+fn a_version_2_payment_is_found_beyond_the_depth_of_a_shared_search() {
+    assert_eq!(submit_corrected_payroll(17, 257, 2000).1, 16, "a payment is paid twice");
+}
+
+#[test]
+fn a_summary_with_only_a_uetr_is_not_paid_again_by_a_flagged_resend_with_another() {
+    let format_attempt = |uetr: u8| {
+        [format_payment(&format!("InstrId=I EndToEndId=NOTPROVIDED TxId=T UETR={uetr}"))]
+    };
+    let mut chain = Chain::default();
+    chain.submit_message(&create_version_1_ledger(), &format_message(&format_attempt(1)));
+    let resend = format_flagged_message(&format_attempt(2));
+    let distinct = format_flagged_message(&format_attempt(3)).replace("Erika", "Max");
+    let statuses = [resend, distinct].map(|it| chain.submit_message(&create_latest_ledger(), &it));
+    assert_eq!(statuses, ["RJCT AM05", "ACSC"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The secondary keys in the id index, by which ISO 20022 payments are found.
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::io;
 
 use zledger_types::{
@@ -66,6 +67,12 @@ impl HistoryReader<'_> {
         for (index, position, event) in self.find_transfer_events(&keys)? {
             let record = self.create_record(position, &event)?;
             records.by_id.entry(keys[index].id).or_default().extend(record);
+            let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
+            if payment.is_some_and(|it| it.may_lack_date())
+                && let Entry::Vacant(entry) = records.block_times_ms.entry(position.height)
+            {
+                entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
+            }
         }
         let keys: Vec<_> = lookup.keys.keys().copied().collect();
         for (position, key) in self.list_candidates(bank, &keys)? {

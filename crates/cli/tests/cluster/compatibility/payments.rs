@@ -76,13 +76,42 @@ async fn payment_of_release_0_2_0_is_not_paid_again_under_another_uetr() {
         message.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>")
     });
     assert_eq!(submit_text(&cluster, &resend).await, "RJCT AM05");
-    assert_eq!(submit_text(&cluster, &distinct).await, "PDNG NARR");
+    let bank = cluster.get_client("bank-1").with_retries(false);
+    wait_until("the flagged payment is refused", async || {
+        let error = send_message(&bank, distinct.clone()).await.unwrap_err();
+        error.to_string().contains("before protocol version 3")
+    })
+    .await;
     cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
     wait_until("every region has activated version 3", async || {
         run_command(cluster.get_directory(), "admin activate-version 3").await.status.success()
     })
     .await;
     assert_eq!(submit_text(&cluster, &distinct).await, "ACSC");
+}
+
+#[tokio::test]
+async fn query_with_the_date_of_a_version_2_payment_is_answered() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    let [payer, payee] = ["sg:1:72", "sg:2:72"];
+    cluster.open_account(payer, 100).await;
+    cluster.open_account(payee, 0).await;
+    let format_date = |year: u16| format!("<IntrBkSttlmDt>{year}-01-01</IntrBkSttlmDt>");
+    let transaction = format!(
+        "<CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>DATED</TxId></PmtId>\
+         <IntrBkSttlmAmt Ccy='JPY'>1</IntrBkSttlmAmt>{}{}{}</CdtTrfTxInf>",
+        format_date(2020),
+        format_account("DbtrAcct", payer),
+        format_account("CdtrAcct", payee),
+    );
+    assert_eq!(submit_text(&cluster, &format_group("M", &[&transaction])).await, "ACSC");
+    for credential in ["bank-1", "bank-2"] {
+        for (year, expected) in [(2020, "ACSC"), (2999, "PDNG NARR")] {
+            let status =
+                send_query(&cluster, credential, "OrgnlTxId=DATED", &format_date(year)).await;
+            assert_eq!(status, expected, "{credential} {year}");
+        }
+    }
 }
 
 #[tokio::test]

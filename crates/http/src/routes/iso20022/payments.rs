@@ -144,6 +144,15 @@ async fn route_payments<B: Backend>(
         let route_payment = |instruction: &Instruction| {
             let (route, id) = (router.route_payment(instruction), instruction.end_to_end_id());
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
+            // Clients of earlier releases would take `PDNG` for a hold that ends by itself.
+            if instruction.needs_later_version(version) {
+                return Err(Error::from(ServiceError::Unavailable(format!(
+                    "payment {id:?} is flagged and may be new, and before protocol version 3 a \
+                     delayed original with other ids would be paid too; nothing was submitted. \
+                     Resend the message after the activation, or now without the flag if the \
+                     original has the same UETR and TxId or cannot arrive"
+                ))));
+            }
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
                 return Err(Error::from(ServiceError::Unavailable(format!(

@@ -125,7 +125,7 @@ fn list_records<'a>(
     query: &mut StatusQuery,
     receiver: Option<BankId>,
 ) -> Vec<&'a TransferRecord> {
-    let similar = query.get_similarity_key().map(|key| records.get_by_key(key));
+    let similar = query.get_similarity_key(receiver).map(|key| records.get_by_key(key));
     if similar.is_some_and(|similar| similar.len() >= SIMILAR_RECORD_COUNT) {
         query.mark_search_truncated();
     }
@@ -179,6 +179,7 @@ async fn read_received_records<B: Backend>(
     let mut reads =
         stream::iter(senders).map(read_sender).buffer_unordered(CONCURRENT_SENDER_COUNT);
     while let Some(found) = reads.try_next().await? {
+        records.block_times_ms.extend(found.block_times_ms);
         for (id, list) in found.by_id {
             records.by_id.entry(id).or_default().extend(list.into_iter().filter(is_readable));
         }
