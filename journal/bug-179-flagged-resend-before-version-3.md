@@ -28,3 +28,4 @@ if the bank sends it without the flag. A message of only recorded payments gets 
 **Limit.** An unflagged payment that may be a recorded one is `PDNG` `NARR` at every version, and a client of
 release 0.2 counts it as accepted. A 503 would hide the message's other statuses and ask for a resend
 that cannot succeed, and `RJCT` could be false.
+`an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2` is expected to fail.

@@ -21,3 +21,4 @@
 
 **Limit.** A delayed original is paid after its flagged resend was rejected, if that resend replaced the
 `MsgId` and every own id. The original is then byte for byte the documented repetition.
+`an_original_is_not_paid_after_a_rejected_resend_that_replaced_its_uetr_and_message_id` is expected to fail.

@@ -378,3 +378,28 @@ fn an_original_is_not_paid_after_its_flagged_resend_was_rejected() {
         assert_eq!(chain.submit_message(&ledger, &original.replace("Erika", "Max")), "ACSC");
     }
 }
+
+/// A known issue: the original equals the repetition that a rejection asks for.
+#[test]
+#[should_panic(expected = "a rejected payment is paid")]
+fn an_original_is_not_paid_after_a_rejected_resend_that_replaced_its_uetr_and_message_id() {
+    let [original, resend] = [1, 2].map(|id| [format_payment(&format!("EndToEndId=E UETR={id}"))]);
+    let ledger = create_latest_ledger();
+    let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
+    assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&resend)), "RJCT AM04");
+    chain.max_settled_count = None;
+    chain.submit_message(&ledger, &format_message(&original));
+    assert_eq!(chain.count_settled(), 0, "a rejected payment is paid");
+}
+
+/// A known issue: release 0.2 has no status for a payment that may be a recorded one.
+#[test]
+#[should_panic(expected = "a client of release 0.2 reads the status as a hold")]
+fn an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2() {
+    let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
+    let other = format_message(&[payment.replace("Erika", "Max")]);
+    chain
+        .submit_message(&Ledger::new(), &format_message(&[payment.replace("12.50", "0"), payment]));
+    let status = chain.submit_message(&Ledger::new(), &other);
+    assert_ne!(status, "PDNG NARR", "a client of release 0.2 reads the status as a hold");
+}
