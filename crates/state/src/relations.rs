@@ -94,8 +94,7 @@ impl Relations {
                 Arc::make_mut(&mut self.membership).record_set(endorsed)?
             }
             Control::RecordFinalHead(certified) => {
-                let closure = &mut self.get_final_channel(&certified.head)?.0.closure;
-                (closure.has_peer_closed, closure.final_head) = (true, Some(certified.clone()));
+                self.get_final_channel(&certified.head)?.0.closure.has_peer_closed = true;
             }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;

@@ -136,7 +136,8 @@ pub struct ClosureState {
     pub skipped: Vec<Range<u64>>,
     /// Whether the peer has stated that it holds no transfer that this region has refused.
     pub has_peer_closed: bool,
-    /// The peer's last final head by which this region ended holds, or set `has_peer_closed`.
+    /// The peer's last final head by which this region ended holds, which is of the surviving chain.
+    /// The head that sets `has_peer_closed` can be of any chain.
     pub final_head: Option<Arc<CertifiedHead>>,
 }
 

@@ -240,12 +240,7 @@ async fn backup_must_contain_the_final_head_by_which_a_peer_released_a_hold() {
     let transfer = build_transfer("sg:1:1", "fra:1:1", 70);
     cluster.send_transfer(&transfer).await;
     back_up(&cluster).await;
-    let height = cluster.get_newest_status("fra").await.height;
-    wait_until("the backup of fra has all that sg has seen", async || {
-        let report = cluster.run_json("backup create backup-fra --region fra").await;
-        report["height"].as_u64() >= Some(height)
-    })
-    .await;
+    create_current_backup(&cluster, "fra", "backup-fra").await;
     cluster.controller.heal(None, false).await.unwrap();
     cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
@@ -254,4 +249,37 @@ async fn backup_must_contain_the_final_head_by_which_a_peer_released_a_hold() {
     assert_eq!(cluster.wait_until_final(&transfer).await, (Settled, None));
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
     assert_refusal(&cluster, "backup check backup-fra", "which is beyond the backup").await;
+}
+
+async fn create_current_backup(cluster: &TestCluster, region: &str, directory: &str) {
+    let height = cluster.get_newest_status(region).await.height;
+    wait_until("the backup is current", async || {
+        let report =
+            cluster.run_json(&format!("backup create {directory} --region {region}")).await;
+        report["height"].as_u64() >= Some(height)
+    })
+    .await;
+}
+
+/// `fra` records a final head of the rolled-back chain, which no operator has selected.
+#[tokio::test]
+async fn answer_about_refunds_does_not_select_a_chain_for_the_backup_check() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.open_account("sg:1:1", 100).await;
+    back_up(&cluster).await;
+    cluster.run_text("admin drain pause --region sg").await;
+    let refused = build_transfer("sg:1:1", "fra:1:9", 1);
+    cluster.send_transfer(&refused).await;
+    wait_until("fra decides", async || cluster.get_link("fra", "sg").await.received_count == 1)
+        .await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup create complete --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup --accept-rollback").await;
+    restore_single_replica(&cluster).await;
+    wait_for_refund_at_destination(&cluster, &refused).await;
+    create_current_backup(&cluster, "sg", "rolled-back").await;
+    cluster.kill_replicas(&replicas).await;
+    assert_refusal(&cluster, "backup check rolled-back", "fra has seen").await;
+    cluster.run_json("backup check complete").await;
 }
