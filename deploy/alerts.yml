@@ -321,10 +321,10 @@ groups:
 
       - alert: ZledgerTamperAlarm
         expr: >-
-          max by (region) (zledger_alarms) > 0
+          max by (region, subject, kind) (zledger_alarm{kind=~"fork|rollback|invalid_head"}) > 0 or max by (region, replica, subject, kind) (zledger_alarm{kind!~"fork|rollback|invalid_head"}) > 0
         for: 0s
         labels: { severity: page }
         annotations:
           summary: >-
-            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
+            {{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}
           runbook: docs/runbook.md#zledgertamperalarm

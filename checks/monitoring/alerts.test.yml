@@ -191,11 +191,35 @@ tests:
               summary: Replica 0 of sg is low on disk space, and refuses new cross-region transfers
               runbook: docs/runbook.md#zledgerdisklow
 
+  - name: a permanent alarm hides no later alarm or quarantine
+    interval: 1m
+    input_series:
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="fra",kind="rollback"}', values: 1x9 }
+      - { series: 'zledger_alarm{region="sg",replica="1",subject="fra",kind="rollback"}', values: 1x9 }
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="va",kind="rollback"}', values: _x5 1x4 }
+      - { series: 'zledger_alarm{region="sg",replica="2",subject="sg",kind="divergence"}', values: _x5 1x4 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ZledgerTamperAlarm
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, subject: fra, kind: rollback }
+            exp_annotations:
+              summary: sg reports the alarm rollback about fra
+              runbook: docs/runbook.md#zledgertamperalarm
+          - exp_labels: { severity: page, region: sg, subject: va, kind: rollback }
+            exp_annotations:
+              summary: sg reports the alarm rollback about va
+              runbook: docs/runbook.md#zledgertamperalarm
+          - exp_labels: { severity: page, region: sg, replica: "2", subject: sg, kind: divergence }
+            exp_annotations:
+              summary: sg reports the alarm divergence about sg
+              runbook: docs/runbook.md#zledgertamperalarm
+
   - name: damage, an alarm and the last 30 days of a certificate
     interval: 1m
     input_series:
       - { series: 'zledger_storage_damages_total{region="sg",replica="0"}', values: 3x9 4x9 }
-      - { series: 'zledger_alarms{region="sg",replica="0"}', values: 0x9 1x9 }
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="fra",kind="fork"}', values: _x10 1x9 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="replica"}', values: 2592540x19 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="bank"}', values: 2592540x19 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="1",certificate="bank"}', values: 2592570x19 }
@@ -214,9 +238,9 @@ tests:
       - eval_time: 10m
         alertname: ZledgerTamperAlarm
         exp_alerts:
-          - exp_labels: { severity: page, region: sg }
+          - exp_labels: { severity: page, region: sg, subject: fra, kind: fork }
             exp_annotations:
-              summary: sg reports a fork, a rollback or a quarantined replica
+              summary: sg reports the alarm fork about fra
               runbook: docs/runbook.md#zledgertamperalarm
       - eval_time: 10m
         alertname: ZledgerCertificateExpiring
