@@ -17,5 +17,5 @@ alarm or the lost head, and the final head needs it.
 before and after the alarm, and with a region that was cut off throughout. The harness's checker now verifies
 the checkpointed heads of a rewritten region as evidence; those of all others are verified as before.
 
-**Cost.** An auditor that has the later set cannot verify that head. It reports this without blaming a
-region, in a history that has a rollback finding anyway.
+**Cost.** An auditor that has the later set cannot verify that head. It takes the head as evidence
+of the rollback, and checks the later checkpoints (bug 206).

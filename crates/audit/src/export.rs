@@ -110,8 +110,10 @@ impl Exporter<'_> {
         let path = get_blocks_path(self.directory, self.cluster.genesis(), region);
         let mut file = RecordFile::open_for_append(&path, byte_count)?;
         let (mut sources, mut save_time) = (self.list_sources(region).await?, Instant::now());
+        let mut is_attested = false;
         while height < last_height {
-            let (page, block_count) = read_page(&mut sources, height + 1, last_height).await?;
+            let (page, block_count) =
+                read_page(&mut sources, &mut is_attested, height + 1, last_height).await?;
             file.append(&page)?;
             height += block_count;
             report_height(region, height);
@@ -144,14 +146,24 @@ impl Exporter<'_> {
     }
 }
 
-/// Returns a page and its block count. Drops each of `sources` that fails, except the last.
+/// Returns a page and its block count. Drops each of `sources` that fails, except the last. Pages are
+/// not signed, so a source first shows by a statement that its URL leads to this region and ledger.
 async fn read_page(
     sources: &mut Vec<Remote>,
+    is_attested: &mut bool,
     first: u64,
     last: u64,
 ) -> Result<(Vec<u8>, u64), Failure> {
     let page = loop {
-        match sources[0].read_page(AuditTree::Blocks, first, last).await {
+        let read_attested_page = async {
+            if !*is_attested {
+                sources[0].attest(&[]).await?;
+            }
+            sources[0].read_page(AuditTree::Blocks, first, last).await
+        };
+        let result = read_attested_page.await;
+        *is_attested = result.is_ok();
+        match result {
             Err(_) if sources.len() > 1 => _ = sources.remove(0),
             result => break result?,
         }

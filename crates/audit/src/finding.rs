@@ -70,6 +70,11 @@ impl Finding {
         Self { region: None, kind, detail: detail.to_string(), evidence: None }
     }
 
+    /// Returns whether the finding names `region` as the one at fault.
+    pub(crate) fn accuses_region(&self, genesis: &Genesis, region: RegionId) -> bool {
+        self.region.as_deref() == Some(get_region_name(genesis, region))
+    }
+
     /// Returns `None` if `evidence` proves no fault.
     pub(crate) fn from_evidence(genesis: &Genesis, evidence: &Evidence) -> Option<Self> {
         EvidenceDocument::new(evidence, genesis).ok().map(Self::from)
@@ -101,6 +106,18 @@ impl Finding {
             _ => return None,
         };
         Some(Self::new(genesis, alarm.region, FindingKind::Alarm, detail))
+    }
+}
+
+/// Keeps one finding for each region, and one of each kind among those that name none: the first
+/// with evidence, or else the first.
+pub(crate) fn merge_finding(findings: &mut Vec<Finding>, new: Finding) {
+    let is_same =
+        |it: &Finding| it.region == new.region && (it.region.is_some() || it.kind == new.kind);
+    match findings.iter_mut().find(|it| is_same(it)) {
+        Some(known) if known.evidence.is_none() && new.evidence.is_some() => *known = new,
+        Some(_) => {}
+        None => findings.push(new),
     }
 }
 

@@ -1,23 +1,27 @@
 //! Reads from a region, each verified before it is returned.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use zledger_api::{self as api, MAX_PROOF_COUNT, TreeName};
 use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignatureError, SignedStatement, TreeHead,
+    AlarmError, AuditTree, CertifiedHead, EndorsedMemberSet, Genesis, Hash, HeaderProof,
+    PrefixProof, Receipt, RegionId, SignedStatement, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
-use crate::members::{add_member_sets, find_fork};
+use crate::members::find_fork;
 use crate::readable::{decode_evidence, get_region_name};
-use crate::{Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness};
+use crate::{
+    AuditError, Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness,
+};
 
 /// One replica, or whichever replica of a region answers.
 #[derive(Clone)]
@@ -106,18 +110,16 @@ impl Remote {
     pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
         let reply = self.client.get_certified_head(self.get_region_name()).await;
         let subject = "the certified head";
-        let certified: CertifiedHead =
-            self.decode_value(subject, &self.require_reply(reply)?.head)?;
-        self.verify_signed(subject, |genesis| certified.verify(genesis)).await?;
-        if certified.head.region != self.region {
-            return Err(self.reject_reply(subject, "it is of another region"));
-        }
-        Ok(Arc::new(certified))
+        let certified: Arc<CertifiedHead> =
+            Arc::new(self.decode_value(subject, &self.require_reply(reply)?.head)?);
+        self.verify_signed(subject, Witness::Head(certified.clone())).await?;
+        Ok(certified)
     }
 
     /// Returns the index of the replica that answers, and the faults that it reports.
     pub async fn read_alarms(&self) -> Result<(u8, Vec<Finding>), Failure> {
         let status = self.require_reply(self.client.get_status(self.get_region_name()).await)?;
+        self.require_own_region(*status.region == *self.get_region_name())?;
         Ok((status.replica, self.verify_alarms(&status.alarms).await))
     }
 
@@ -125,11 +127,14 @@ impl Remote {
         if alarms.is_empty() {
             return Vec::new();
         }
-        let has_member_sets = match self.update_member_sets().await {
-            Err(Failure::Finding(fork)) => return vec![*fork],
-            result => result.is_ok(),
+        let (has_member_sets, fork) = match self.update_member_sets().await {
+            Err(Failure::Finding(fork)) => (false, Some(*fork)),
+            result => (result.is_ok(), None),
         };
-        alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets)).collect()
+        let findings = alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets));
+        // Evidence with the keys of the other side of `fork` cannot be verified.
+        let findings = findings.filter(|it| fork.is_none() || it.region.is_some());
+        fork.iter().cloned().chain(findings).collect()
     }
 
     /// A replica needs evidence to accuse another region, but not its own. Evidence that is
@@ -153,6 +158,9 @@ impl Remote {
         let obstacle = match (alarm.is_evidence_withheld, has_member_sets) {
             (true, _) => "only the auditor and operator credentials may read",
             (false, false) => "cannot be verified until the region serves its member sets",
+            (false, true) if matches!(cause, AuditError::Alarm(AlarmError::Signature(_))) => {
+                return self.describe_foreign_reply("an alarm", cause);
+            }
             (false, true) => return self.describe_invalid_reply("an alarm", cause),
         };
         let detail = format!(
@@ -164,24 +172,52 @@ impl Remote {
 
     /// Adds the member sets that verify all that the region has signed so far.
     pub async fn update_member_sets(&self) -> Result<(), Failure> {
-        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
-        add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
-            let reject = || self.reject_reply("a member set", &error);
-            find_fork(&error).map_or_else(reject, |evidence| self.report_evidence(evidence))
-        })
+        self.merge_member_sets().await?.map_or(Ok(()), |fork| Err(fork.into()))
     }
 
-    /// Runs `verify`, and if that fails, once more with the region's latest member sets.
-    async fn verify_signed(
-        &self,
-        subject: &str,
-        verify: impl Fn(&Genesis) -> Result<(), SignatureError>,
-    ) -> Result<(), Failure> {
-        if verify(&self.genesis).is_err() {
-            self.update_member_sets().await?;
-            verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+    /// Like [`Self::update_member_sets`], but returns a fork of another region's sets, which does
+    /// not prevent the verification of this region.
+    pub async fn merge_member_sets(&self) -> Result<Option<Finding>, Failure> {
+        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
+        let mut forks = BTreeMap::new();
+        for base64 in &self.require_reply(reply)?.sets {
+            let endorsed: Arc<EndorsedMemberSet> =
+                Arc::new(self.decode_value("a member set", base64)?);
+            if let Entry::Vacant(entry) = forks.entry(endorsed.set.region)
+                && let Err(error) = self.genesis.add_member_set(&endorsed)
+            {
+                let error = AuditError::from(error);
+                let reject = || self.describe_foreign_reply("a member set", &error);
+                entry.insert(find_fork(&error).ok_or_else(reject)?);
+            }
         }
-        Ok(())
+        if let Some(evidence) = forks.remove(&self.region) {
+            return Err(self.report_evidence(evidence));
+        }
+        match forks.pop_first().map(|(_, evidence)| self.report_evidence(evidence)) {
+            Some(Failure::Finding(fork)) => Ok(Some(*fork)),
+            Some(failure) => Err(failure),
+            None => Ok(None),
+        }
+    }
+
+    /// Verifies `witness`, and if that fails, once more with the region's latest member sets. Only
+    /// a signature by a present or retired key of this region attributes a reply to it.
+    async fn verify_signed(&self, subject: &str, witness: Witness) -> Result<(), Failure> {
+        self.require_own_region(witness.get_region() == self.region)?;
+        if witness.verify(&self.genesis).is_ok() {
+            return Ok(());
+        }
+        self.merge_member_sets().await?;
+        witness.verify(&self.genesis).map_err(|cause| {
+            // A head is read only from a replica whose statement is valid.
+            let is_attributable = matches!(witness, Witness::Head(_))
+                || witness.verify_as_evidence(&self.genesis).is_ok();
+            match is_attributable {
+                true => self.reject_reply(subject, cause),
+                false => self.describe_foreign_reply(subject, cause).into(),
+            }
+        })
     }
 
     /// Returns an encoded page, which is not verified.
@@ -206,6 +242,16 @@ impl Remote {
         Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail)
     }
 
+    /// Returns the finding that no key of the trust root signs `subject`, which accuses no region.
+    fn describe_foreign_reply(&self, subject: &str, cause: impl Display) -> Finding {
+        let (replica, name) = (self.describe_replica(), self.get_region_name());
+        let detail = format!(
+            "{subject} from the URL of {replica} of {name} is invalid: {cause}; check that the \
+             cluster file and the trust root are of the same ledger"
+        );
+        Finding::unattributed(FindingKind::InvalidReply, detail)
+    }
+
     fn describe_replica(&self) -> String {
         self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
     }
@@ -215,8 +261,8 @@ impl Remote {
         let subject = "the statement";
         let signed: SignedStatement =
             self.decode_value(subject, &self.require_reply(reply)?.statement)?;
-        self.verify_signed(subject, |genesis| signed.verify(genesis)).await?;
-        if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
+        self.verify_signed(subject, Witness::Statement(signed)).await?;
+        if signed.statement.nonce != nonce {
             return Err(self.reject_reply(subject, "it has another region or nonce"));
         }
         Ok(signed)
@@ -277,6 +323,13 @@ impl Remote {
             anyhow!("region {region} contradicts a value that its member sets do not verify").into()
         };
         finding.map_or_else(describe_failure, Failure::from)
+    }
+
+    /// A reply of another region shows a mistake in the cluster file, and no fault.
+    fn require_own_region(&self, is_own_region: bool) -> anyhow::Result<()> {
+        let (replica, name) = (self.describe_replica(), self.get_region_name());
+        ensure!(is_own_region, "the URL of {replica} of region {name} leads to another region");
+        Ok(())
     }
 
     fn require_reply<T>(&self, reply: Result<T, zledger_client::Error>) -> Result<T, Failure> {

@@ -32,6 +32,8 @@ pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
 use self::region::RegionReplay;
 use crate::export::get_blocks_path;
+use crate::finding::merge_finding;
+use crate::readable::get_region_name;
 use crate::record_file::{RecordFile, lock_directory};
 use crate::{Failure, Finding, FindingKind, Manifest};
 
@@ -48,7 +50,7 @@ pub struct ReplayOptions {
     pub state_key: [u8; 16],
 }
 
-/// The result of a replay. Only `ledger` and `findings` are meaningful if there is a finding.
+/// The result of a replay. Only `ledger`, `findings` and `unchecked` are meaningful if there is a finding.
 #[derive(Debug, Default, Serialize)]
 pub struct ReplayReport {
     /// The ledger id.
@@ -69,6 +71,9 @@ pub struct ReplayReport {
     pub channels: Vec<ChannelReport>,
     /// The faults.
     pub findings: Vec<Finding>,
+    /// The checks that a finding prevented.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<String>,
 }
 
 /// The size of one region's history.
@@ -157,6 +162,8 @@ pub fn replay_export(
     if report.findings.is_empty() {
         check_current_keys(genesis, &regions)?;
         compare_regions(CrossChecks { genesis, regions: &regions }, &mut report)?;
+    } else {
+        report.unchecked.push("the heads, channels and checkpoints of all regions".into());
     }
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
@@ -183,19 +190,77 @@ fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()>
     })
 }
 
+/// A fault of one region stops no check of the others, because it stays in the history for good.
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
-    let (findings, genesis) = (&mut report.findings, checks.genesis);
-    run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
-    run_checks(genesis.region_ids(), |region| checks.check_alarms(region), findings)?;
-    if findings.is_empty() {
-        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
-        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
-        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
+    let genesis = checks.genesis;
+    // The heads can show the cause of an alarm without evidence.
+    let (unproven, others): (Vec<_>, Vec<_>) = (genesis.region_ids())
+        .flat_map(|region| checks.check_alarms(region))
+        .partition(|it| it.kind == FindingKind::Alarm);
+    let findings = &mut report.findings;
+    others.into_iter().for_each(|it| merge_finding(findings, it));
+    let known = findings.clone();
+    let check_records = |region| {
+        let mut findings = known.clone();
+        checks.check_records(region, &mut findings)?;
+        Ok(findings)
+    };
+    let new_findings = run_checks(genesis.region_ids(), check_records, &mut Vec::new())?;
+    new_findings.into_iter().flatten().for_each(|it| merge_finding(findings, it));
+
+    let is_accused = |it| checks.is_accused(it, findings) || checks.is_accused(it, &unproven);
+    let (accused, trusted): (Vec<_>, Vec<_>) = genesis.region_ids().partition(|it| is_accused(*it));
+    let describe_channels =
+        |it: &RegionId| format!("the channels of {}", get_region_name(genesis, *it));
+    report.unchecked.extend(accused.iter().map(describe_channels));
+    let pairs = trusted.iter().flat_map(|&from| trusted.iter().map(move |&to| (from, to)));
+    let (pairs, mut channel_findings) = (pairs.filter(|(from, to)| from != to), Vec::new());
+    report.channels =
+        run_checks(pairs, |(from, to)| checks.check_channel(from, to), &mut channel_findings)?;
+    match channel_findings.is_empty() {
+        true => compare_checkpoints(&checks, &trusted, report)?,
+        // The cuts do not balance either, and would accuse the regions that committed them.
+        false => report.unchecked.push("the checkpoints".into()),
     }
-    if findings.is_empty()
-        && let Some(tree) = run_checks([()], |()| checks.check_checkpoints(), findings)?.pop()
-    {
-        (report.checkpoint, report.root) = (tree.size, tree.root);
+    channel_findings
+        .into_iter()
+        .chain(unproven)
+        .for_each(|it| merge_finding(&mut report.findings, it));
+    Ok(())
+}
+
+/// Checks the common checkpoints of the `trusted` regions, and then those of each region whose
+/// checkpoints may differ from them.
+fn compare_checkpoints(
+    checks: &CrossChecks,
+    trusted: &[RegionId],
+    report: &mut ReplayReport,
+) -> Result<()> {
+    let mut separate = Vec::from_iter(checks.genesis.region_ids());
+    match checks.check_checkpoints(trusted, &mut report.findings) {
+        Ok(tree) => {
+            (report.checkpoint, report.root) = (tree.size, tree.root);
+            separate.retain(|it| !trusted.contains(it));
+        }
+        Err(Failure::Finding(finding)) => {
+            if finding.kind != FindingKind::DivergedCheckpoints {
+                report.unchecked.push("the checkpoints after the invalid one".into());
+                separate.clear();
+            }
+            merge_finding(&mut report.findings, *finding);
+        }
+        Err(Failure::Incomplete(error)) => return Err(error),
+    }
+    for region in separate {
+        match checks.check_checkpoints(&[region], &mut report.findings) {
+            Ok(_) => {}
+            Err(Failure::Finding(finding)) => {
+                let name = get_region_name(checks.genesis, region);
+                report.unchecked.push(format!("the checkpoints of {name} after the invalid one"));
+                merge_finding(&mut report.findings, *finding);
+            }
+            Err(Failure::Incomplete(error)) => return Err(error),
+        }
     }
     Ok(())
 }
@@ -213,9 +278,7 @@ fn run_checks<Input: Send, Output: Send>(
         for thread in threads {
             match thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(output) => outputs.push(output),
-                Err(Failure::Finding(new)) if findings.iter().any(|it| it.region == new.region) => {
-                }
-                Err(Failure::Finding(new)) => findings.push(*new),
+                Err(Failure::Finding(new)) => merge_finding(findings, *new),
                 Err(Failure::Incomplete(cause)) => error = Some(cause),
             }
         }

@@ -15,6 +15,8 @@ use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
+use crate::checkpoints::{CheckpointChain, HeadFaults};
+use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::{Cluster, Failure, Finding, FindingKind, Witness};
 
@@ -33,7 +35,7 @@ pub struct WatchReport {
     pub root: Hash,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
-    /// The faults. If there is one, nothing new was pinned.
+    /// The faults. If there is one, no new checkpoint was pinned.
     pub findings: Vec<Finding>,
 }
 
@@ -54,7 +56,8 @@ pub struct RegionReport {
 }
 
 /// Checks that every reachable replica extends `state` and the states of `other_watchers`, and
-/// verifies the new checkpoints. `state` advances only if there is no finding.
+/// verifies the new checkpoints. After a finding, `state` keeps its checkpoint and the pins of
+/// each region that failed a check. The other regions' pins advance, because a finding can be permanent.
 pub async fn watch_once(
     cluster: &Cluster,
     state: &mut WatchState,
@@ -62,11 +65,17 @@ pub async fn watch_once(
 ) -> WatchReport {
     let genesis = cluster.genesis();
     let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
+    let (findings, alarms) = Default::default();
+    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms };
     round.run(other_watchers).await;
-    if round.findings.is_empty() {
+    if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
+    } else {
+        for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
+            state.witnesses[region.index()].clone_from(&round.next.witnesses[region.index()]);
+        }
     }
+    round.alarms.into_iter().for_each(|alarm| merge_finding(&mut round.findings, alarm));
     let regions = genesis.region_ids().zip(round.regions).map(|(region, report)| {
         let height = state.get_height(region.index());
         (get_region_name(genesis, region).to_owned(), RegionReport { height, ..report })
@@ -85,12 +94,14 @@ struct Round<'a> {
     cluster: &'a Cluster,
     next: WatchState,
     regions: Vec<RegionReport>,
+    /// The faults that this round's checks found.
     findings: Vec<Finding>,
+    /// The faults that the replicas report.
+    alarms: Vec<Finding>,
 }
 
 impl<'a> Round<'a> {
-    /// Each step runs only if the earlier ones found nothing, so that the consequences of one
-    /// region's fault are not attributed to the others.
+    /// A fault of one region stops no check of another, because it can be permanent.
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut witnesses = self.next.witnesses.clone();
         for other in other_watchers {
@@ -103,39 +114,63 @@ impl<'a> Round<'a> {
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
         self.record_unchecked_replicas(&observations, &alarms.reporters);
-        // An alarm without evidence must not prevent the steps that can prove the fault.
-        if alarms.findings.iter().all(|alarm| alarm.kind == FindingKind::Alarm)
-            && self.findings.is_empty()
-        {
-            self.check_checkpoints(&observations, witnesses).await;
-            self.findings.retain(|finding| {
-                let is_same_region =
-                    |alarm: &Finding| alarm.region.is_some() && alarm.region == finding.region;
-                alarms.findings.is_empty()
-                    || (finding.evidence.is_some() && alarms.findings.iter().any(is_same_region))
-            });
-        }
-        for alarm in alarms.findings {
-            match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
-                Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
-                    *known = alarm
-                }
-                Some(_) => {}
-                None => self.findings.push(alarm),
-            }
-        }
+        self.alarms = alarms.findings;
+        self.check_checkpoints(&observations, witnesses).await;
     }
 
+    fn has_failed_check(&self, region: RegionId) -> bool {
+        self.findings.iter().any(|it| it.accuses_region(&self.cluster.genesis, region))
+    }
+
+    fn has_proven_fault(&self, region: RegionId) -> bool {
+        let mut proven =
+            self.findings.iter().chain(&self.alarms).filter(|it| it.evidence.is_some());
+        proven.any(|it| it.accuses_region(&self.cluster.genesis, region))
+    }
+
+    /// Follows the largest of each group of consistent trees. Omits the findings that another
+    /// region's proven fault explains.
     async fn check_checkpoints(
         &mut self,
         observations: &[Observation<'_>],
         witnesses: Vec<Vec<Witness>>,
     ) {
-        self.compare_checkpoint_trees(observations, witnesses).await;
-        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
-        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
-            let result = self.follow_checkpoints(source, observations).await;
-            self.record_result(source.remote.region, result);
+        let disagreements = self.compare_checkpoint_trees(observations, witnesses).await;
+        if !disagreements.is_empty() && self.findings.is_empty() && self.alarms.is_empty() {
+            self.findings.extend(disagreements.into_values());
+            return self.record_unchecked_heads("the regions' checkpoints differ");
+        }
+        let mut sources = Vec::from_iter(observations);
+        sources.sort_by_key(|it| it.statement.statement.checkpoints.size);
+        let (pinned, mut head_faults) = (self.next.checkpoints.clone(), HeadFaults::new());
+        while let Some(source) = sources.pop() {
+            let region = source.remote.region;
+            sources.retain(|it| disagreements.contains_key(&order_pair(region, it.remote.region)));
+            self.next.checkpoints.clone_from(&pinned);
+            let result = self.follow_checkpoints(source, observations, &mut head_faults).await;
+            if self.record_result(region, result).is_none() {
+                let name = source.remote.get_region_name();
+                self.record_unchecked_heads(&format!("those of {name} could not be verified"));
+            }
+        }
+        for (region, finding) in head_faults {
+            if !self.has_proven_fault(region) {
+                merge_finding(&mut self.findings, finding);
+            }
+        }
+        for ((first, second), finding) in disagreements {
+            if !self.has_proven_fault(first) && !self.has_proven_fault(second) {
+                self.findings.push(finding);
+            }
+        }
+    }
+
+    fn record_unchecked_heads(&mut self, cause: &str) {
+        for (region, report) in self.cluster.genesis.regions().iter().zip(&mut self.regions) {
+            let name = &region.name;
+            report
+                .unavailable
+                .get_or_insert(format!("the heads of {name} in new checkpoints: {cause}"));
         }
     }
 
@@ -164,7 +199,14 @@ impl<'a> Round<'a> {
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
         match result {
             Ok(value) => return Some(value),
-            Err(Failure::Finding(finding)) => self.findings.push(*finding),
+            Err(Failure::Finding(finding)) => {
+                if !finding.accuses_region(&self.cluster.genesis, region) {
+                    let name = get_region_name(&self.cluster.genesis, region);
+                    let cause = format!("a finding ended the check of region {name}");
+                    self.regions[region.index()].unavailable.get_or_insert(cause);
+                }
+                merge_finding(&mut self.findings, *finding);
+            }
             Err(failure) => self.regions[region.index()].unavailable = Some(format!("{failure:#}")),
         }
         None
@@ -182,18 +224,21 @@ impl<'a> Round<'a> {
             report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
             self.next.witnesses[region.index()] = observation.list_pins(observation.statement);
+            if let Some(finding) = observation.member_set_fork.clone() {
+                merge_finding(&mut self.findings, finding);
+            }
             observations.push(observation);
         }
         observations
     }
 
-    /// Reports each pair of regions whose trees differ. The region that disagrees with all others
+    /// Returns each pair of regions whose trees differ. The region that disagrees with all others
     /// need not be at fault: it is the honest one if a third region voted on both sides.
     async fn compare_checkpoint_trees(
         &mut self,
         observations: &[Observation<'_>],
         mut witnesses: Vec<Vec<Witness>>,
-    ) {
+    ) -> BTreeMap<(RegionId, RegionId), Finding> {
         for observation in observations {
             witnesses[observation.remote.region.index()] =
                 vec![Witness::Statement(observation.statement)];
@@ -205,26 +250,35 @@ impl<'a> Round<'a> {
                 let claims = &witnesses[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
                     Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
-                        let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*it);
+                        disagreements.entry(order_pair(other, remote.region)).or_insert(*it);
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
             }
         }
-        self.findings.extend(disagreements.into_values());
+        disagreements
     }
 
     async fn follow_checkpoints(
         &mut self,
         source: &Observation<'_>,
         observations: &[Observation<'_>],
+        head_faults: &mut HeadFaults,
     ) -> Result<(), Failure> {
-        let last_number = source.statement.statement.checkpoints.size;
-        while self.next.checkpoints.tree.size() < last_number && self.findings.is_empty() {
-            let heads = self.append_checkpoint_page(source).await?;
+        let signed_tree = source.statement.statement.checkpoints;
+        let pinned_tree = self.next.checkpoints.tree.head();
+        // The pinned tree can be that of a region from which `source` has diverged.
+        if (1..signed_tree.size).contains(&pinned_tree.size) {
+            let sizes = [pinned_tree.size];
+            let prefixes = source.remote.read_prefixes(AuditTree::Checkpoints, &sizes, signed_tree);
+            if prefixes.await?[0].root != pinned_tree.root {
+                self.next.checkpoints = CheckpointChain::default();
+            }
+        }
+        while self.next.checkpoints.tree.size() < signed_tree.size {
+            let heads = self.append_checkpoint_page(source, head_faults).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
-                if !heads.is_empty() {
+                if !heads.is_empty() && !self.has_proven_fault(region) {
                     let observation = observations.iter().find(|it| it.remote.region == region);
                     self.pin_heads(region, observation, heads).await;
                 }
@@ -237,6 +291,7 @@ impl<'a> Round<'a> {
     async fn append_checkpoint_page(
         &mut self,
         source: &Observation<'_>,
+        head_faults: &mut HeadFaults,
     ) -> Result<Vec<Vec<Witness>>, Failure> {
         let (remote, signed_tree) = (source.remote, source.statement.statement.checkpoints);
         let mut chain = self.next.checkpoints.clone();
@@ -251,7 +306,7 @@ impl<'a> Round<'a> {
         }
         let mut heads = vec![Vec::new(); self.regions.len()];
         for checkpoint in checkpoints {
-            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint);
+            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint, head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
                 heads[certified.head.region.index()].push(Witness::Head(certified));
             }
@@ -285,8 +340,14 @@ impl<'a> Round<'a> {
         }
         let pinned = &mut self.next.witnesses[region.index()];
         for head in heads {
+            // A round with a finding pins no checkpoint, so the next one has the same heads.
+            pinned.retain(|it| *it != head);
             pinned.truncate(MAX_WITNESS_COUNT - 1);
             pinned.push(head);
         }
     }
+}
+
+fn order_pair(first: RegionId, second: RegionId) -> (RegionId, RegionId) {
+    (first.min(second), first.max(second))
 }

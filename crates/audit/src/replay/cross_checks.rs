@@ -13,7 +13,8 @@ use zledger_types::{
 
 use super::forks::prove_fork;
 use super::region::RegionReplay;
-use crate::checkpoints::CheckpointChain;
+use crate::checkpoints::{CheckpointChain, HeadFaults};
+use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
 use crate::{Evidence, Failure, Finding, FindingKind, Witness};
@@ -43,43 +44,62 @@ pub struct CrossChecks<'a> {
 }
 
 impl CrossChecks<'_> {
-    /// Fails if `recorder` recorded an alarm.
-    pub fn check_alarms(&self, recorder: RegionId) -> Result<(), Failure> {
-        let alarms = &self.regions[recorder.index()].state.machine.alarms;
-        let Some(alarm) = alarms.first() else { return Ok(()) };
-        let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
-            .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
-        let cause = "it recorded an alarm that proves nothing";
-        Err(finding.map_or_else(
-            || self.report_fault(recorder, FindingKind::RuleViolation, cause),
-            Into::into,
-        ))
-    }
-
-    /// Checks the alarms and the heads of other regions that `recorder` recorded, except for an
-    /// alarm without evidence, whose cause the heads can show.
-    pub fn check_records(&self, recorder: RegionId) -> Result<(), Failure> {
-        match self.check_alarms(recorder) {
-            Err(Failure::Finding(finding)) if finding.kind == FindingKind::Alarm => {}
-            result => result?,
-        }
-        self.regions[recorder.index()].spill.recorded_heads.read_values().try_for_each(|record| {
-            let (height, certified) = record?;
-            self.check_head(recorder, height, &certified)
+    /// Returns a finding for each alarm that `recorder` recorded.
+    pub fn check_alarms(&self, recorder: RegionId) -> impl Iterator<Item = Finding> {
+        self.regions[recorder.index()].state.machine.alarms.iter().map(move |alarm| {
+            let cause = "it recorded an alarm that proves nothing";
+            Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
+                .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm))
+                .unwrap_or_else(|| {
+                    Finding::new(self.genesis, recorder, FindingKind::RuleViolation, cause)
+                })
         })
     }
 
-    /// Checks every checkpoint, and returns the tree of them.
-    pub fn check_checkpoints(&self) -> Result<TreeHead, Failure> {
-        let files = self.regions.iter().map(|replay| &replay.spill.checkpoints);
+    /// Checks the heads of other regions that `recorder` recorded, and adds to `findings`.
+    pub fn check_records(&self, recorder: RegionId, findings: &mut Vec<Finding>) -> io::Result<()> {
+        self.regions[recorder.index()].spill.recorded_heads.read_values().try_for_each(|record| {
+            let (height, certified) = record?;
+            self.check_new_head(recorder, height, &certified, findings)
+        })
+    }
+
+    /// Checks every checkpoint of `regions`, and returns the tree of them. A fault of a head goes
+    /// to `findings`, and does not end the check.
+    pub fn check_checkpoints(
+        &self,
+        regions: &[RegionId],
+        findings: &mut Vec<Finding>,
+    ) -> Result<TreeHead, Failure> {
+        let mut head_faults = HeadFaults::new();
+        let result = self.follow_checkpoints(regions, findings, &mut head_faults);
+        for (region, finding) in head_faults {
+            if !self.is_accused(region, findings) {
+                merge_finding(findings, finding);
+            }
+        }
+        result
+    }
+
+    pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {
+        region.index() < self.regions.len()
+            && findings.iter().any(|it| it.accuses_region(self.genesis, region))
+    }
+
+    fn follow_checkpoints(
+        &self,
+        regions: &[RegionId],
+        findings: &mut Vec<Finding>,
+        head_faults: &mut HeadFaults,
+    ) -> Result<TreeHead, Failure> {
+        let files = regions.iter().map(|region| &self.regions[region.index()].spill.checkpoints);
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
         let mut chain = CheckpointChain::default();
         loop {
-            let copies =
-                self.genesis.region_ids().zip(&mut readers).filter_map(|(region, reader)| {
-                    Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
-                });
+            let copies = regions.iter().zip(&mut readers).filter_map(|(&region, reader)| {
+                Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
+            });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
             let count_equal =
                 |checkpoint: &Checkpoint| copies.iter().filter(|it| it.2 == *checkpoint).count();
@@ -92,9 +112,11 @@ impl CrossChecks<'_> {
                     .report_checkpoint_fork(checkpoint.number, *source, *other)?
                     .into());
             }
-            let new_heads = chain.append(self.genesis, *source, checkpoint.clone());
+            let new_heads = chain.append(self.genesis, *source, checkpoint.clone(), head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
-                copies.iter().try_for_each(|it| self.check_head(it.0, it.1, &certified))?;
+                copies
+                    .iter()
+                    .try_for_each(|it| self.check_new_head(it.0, it.1, &certified, findings))?;
             }
         }
     }
@@ -152,6 +174,22 @@ impl CrossChecks<'_> {
         })
     }
 
+    /// Adds the result of [`Self::check_head`] to `findings`, unless they name the head's region.
+    fn check_new_head(
+        &self,
+        recorder: RegionId,
+        recorded_at: u64,
+        certified: &Arc<CertifiedHead>,
+        findings: &mut Vec<Finding>,
+    ) -> io::Result<()> {
+        if !self.is_accused(certified.head.region, findings)
+            && let Some(finding) = self.check_head(recorder, recorded_at, certified)?
+        {
+            merge_finding(findings, finding);
+        }
+        Ok(())
+    }
+
     /// Checks a head that `recorder` has in its block `recorded_at`. A head that replay computed
     /// too is true whoever signed it, so signatures matter only to attribute a difference.
     fn check_head(
@@ -159,24 +197,29 @@ impl CrossChecks<'_> {
         recorder: RegionId,
         recorded_at: u64,
         certified: &Arc<CertifiedHead>,
-    ) -> Result<(), Failure> {
+    ) -> io::Result<Option<Finding>> {
         let (origin, height) = (certified.head.region, certified.head.height());
         let has_head = match self.regions.get(origin.index()) {
             Some(replay) => replay.spill.has_head(&certified.head)?,
             None => Some(false),
         };
         if has_head == Some(true) {
-            return Ok(());
+            return Ok(None);
         }
         // An honest `recorder` accepts retired keys until it knows the set that retires them.
         if let Err(cause) = certified.verify_as_evidence(self.genesis) {
             let detail = format!("block {recorded_at} has an uncertified head: {cause}");
-            return Err(self.report_fault(recorder, FindingKind::RuleViolation, detail));
+            return Ok(Some(Finding::new(
+                self.genesis,
+                recorder,
+                FindingKind::RuleViolation,
+                detail,
+            )));
         }
         let (kind, cause) = match has_head {
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
             None if recorded_at > self.regions[recorder.index()].state.export.start_height => {
-                return Ok(());
+                return Ok(None);
             }
             None => (FindingKind::Rollback, "its chain ends before that"),
         };
@@ -187,7 +230,7 @@ impl CrossChecks<'_> {
         // A rollback has no evidence, because the export's statement is not bound to the head.
         let (replay, witness) = (&self.regions[origin.index()], Witness::Head(certified.clone()));
         let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, witness)?;
-        Err(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }.into())
+        Ok(Some(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }))
     }
 
     fn report_checkpoint_fork(

@@ -10,7 +10,7 @@ use zledger_types::{CertifiedHead, SignedStatement};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, Witness};
+use crate::{Failure, Finding, Witness};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
@@ -21,6 +21,8 @@ pub(super) struct Observation<'a> {
     pub head: Option<Arc<CertifiedHead>>,
     /// The replicas that signed a statement. Several URLs can lead to one.
     pub signer_indexes: BTreeSet<u8>,
+    /// Present if the region served a member set of another one that conflicts with a known set.
+    pub member_set_fork: Option<Finding>,
 }
 
 impl Observation<'_> {
@@ -65,9 +67,15 @@ pub(super) async fn observe_region<'a>(
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
                 // Retires old keys, and covers the heads in the checkpoints of `statement`.
-                update_member_sets(&signers).await?;
+                let member_set_fork = update_member_sets(&signers).await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
-                return Ok(Observation { statement, head, signer_indexes, ..observation });
+                return Ok(Observation {
+                    statement,
+                    head,
+                    signer_indexes,
+                    member_set_fork,
+                    ..observation
+                });
             }
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
@@ -78,9 +86,9 @@ pub(super) async fn observe_region<'a>(
 
 /// Takes the first answer of `replicas`, which is not empty. Any of them may have stopped or been
 /// removed since it signed, and the read is linearizable on each.
-async fn update_member_sets(replicas: &[&Remote]) -> Result<(), Failure> {
+async fn update_member_sets(replicas: &[&Remote]) -> Result<Option<Finding>, Failure> {
     let mut updates: FuturesUnordered<_> =
-        replicas.iter().map(|replica| replica.update_member_sets()).collect();
+        replicas.iter().map(|replica| replica.merge_member_sets()).collect();
     loop {
         match updates.next().await.expect("the last update returns") {
             Err(Failure::Incomplete(_)) if !updates.is_empty() => {}
@@ -113,5 +121,6 @@ async fn observe_replica<'a>(
         statement,
         head,
         signer_indexes: [statement.signature.replica].into(),
+        member_set_fork: None,
     })
 }

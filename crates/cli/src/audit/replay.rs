@@ -69,6 +69,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         writeln!(output, "{document}")?;
     } else if report.findings.is_empty() {
         write_report(output, &report, seconds)?;
+    } else {
+        report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"))?;
     }
     Ok(report.findings)
 }

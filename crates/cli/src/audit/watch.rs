@@ -51,8 +51,11 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         let other_watchers = other_watchers.collect::<Result<Vec<_>>>()?;
         let report = runtime.block_on(watch_once(&cluster, &mut state, &other_watchers));
         let has_answer = report.regions.values().any(|region| region.replica_count > 0);
-        if report.findings.is_empty() && has_answer {
-            state.save(&arguments.state, genesis)?;
+        if has_answer && let Err(error) = state.save(&arguments.state, genesis) {
+            if report.findings.is_empty() {
+                return Err(error);
+            }
+            eprintln!("error: {error:#}");
         }
         let unchecked = list_unchecked_regions(&report);
         let is_conclusive = unchecked.is_empty() || !report.findings.is_empty();

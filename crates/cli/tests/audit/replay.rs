@@ -10,6 +10,7 @@ use zledger_types::*;
 
 use crate::history::*;
 use crate::servers::{Run, Servers};
+use crate::watch::{create_fork_alarm, misdirect_last_url};
 
 const EXPORT: &str = "export --cluster cluster.json --output export";
 const REPLAY: &str = "replay export --trust-root trust-root.json";
@@ -417,4 +418,45 @@ fn admission_of_a_rollback_is_a_finding_and_does_not_hide_the_rollback() {
     export_and_replay(chains.clone()).expect_findings(&["sg"], "alarm", "lost a member set");
     chains[1..].clone_from_slice(&execute_rounds(8)[1..]);
     export_and_replay(chains).expect_findings(&["sg"], "rollback", "its chain ends before that");
+}
+
+/// Returns rounds after which `fra` and `va` have recorded a fork of `sg`.
+fn execute_rounds_with_alarm(edit: impl Fn(RegionId, u8, &mut Block)) -> Vec<Chain> {
+    let alarm = create_fork_alarm();
+    execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if region != SG && round == 8 && !block.is_sealed {
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
+        }
+        edit(region, round, block);
+    })
+}
+
+#[test]
+fn alarm_about_one_region_does_not_hide_the_rollback_of_another() {
+    let mut chains = execute_rounds_with_alarm(|_, _, _| {});
+    let run = export_and_replay(chains.clone());
+    run.expect_mixed_findings(&["sg fork"]);
+    assert!(run.stdout.contains(r#""unchecked":["the channels of sg"]"#), "{run:?}");
+    chains[1] = execute_rounds(6).remove(1);
+    export_and_replay(chains).expect_mixed_findings(&["fra rollback", "sg fork"]);
+}
+
+#[test]
+fn alarm_about_one_region_does_not_hide_a_wrong_credit_between_the_others() {
+    let chains = execute_rounds_with_alarm(|region, round, block| {
+        for command in &mut block.commands {
+            if let (RegionId(2), 5, Command::DeliverHolds(FRA, it)) = (region, round, command) {
+                it.transfers[0].credit_account = create_account_id(region, 1);
+            }
+        }
+    });
+    export_and_replay(chains).expect_mixed_findings(&["sg fork", "va rule_violation"]);
+}
+
+#[test]
+fn export_reads_no_block_from_a_url_of_another_region() {
+    let servers = Servers::start(execute_rounds(4));
+    misdirect_last_url(&servers);
+    servers.run_audit(EXPORT).expect_success();
+    servers.run_audit(REPLAY).expect_success();
 }

@@ -20,15 +20,42 @@ fn run_watch(servers: &Servers, options: &str) -> Run {
     )
 }
 
-/// Requires findings, and that the state file stays as it is.
+/// Requires findings, and that the state file keeps its checkpoint and the pins of `regions`,
+/// unless only a replica's alarm names them. Then restores the other regions' pins.
 #[track_caller]
 fn expect_findings(servers: &Servers, regions: &[&str], kind: &str, text: &str) {
-    let state = fs::read(servers.get_path("state")).ok();
+    let path = servers.get_path("state");
+    let read_state = || zledger_config::read_json::<Value>(&path).unwrap_or_default();
+    let before = read_state();
     run_watch(servers, "").expect_findings(regions, kind, text);
-    assert_eq!(fs::read(servers.get_path("state")).ok(), state);
+    let after = read_state();
+    assert_eq!(after["last_checkpoint"], before["last_checkpoint"]);
+    let has_alarm = |region| (0..3).any(|it| !servers.lock_replica(region, it).alarms.is_empty());
+    if ![SG, FRA].into_iter().any(has_alarm) {
+        let list_pins = |state: &Value, region: &str| {
+            state["witnesses"][region].as_array().cloned().unwrap_or_default()
+        };
+        regions.iter().for_each(|it| assert_eq!(list_pins(&after, it), list_pins(&before, it)));
+    }
+    match before {
+        Value::Null => _ = fs::remove_file(&path),
+        before => write_json(&path, &before).unwrap(),
+    }
 }
 
 impl Run {
+    /// Requires exactly the `expected` findings, each as `REGION KIND`, sorted.
+    #[track_caller]
+    pub fn expect_mixed_findings(&self, expected: &[&str]) {
+        assert_eq!(self.status, 3, "{self:?}");
+        let report: Value = serde_json::from_str(self.stdout.lines().last().unwrap()).unwrap();
+        let describe = |it: &Value| format!("{} {}", it["region"], it["kind"]).replace('"', "");
+        let mut actual =
+            Vec::from_iter(report["findings"].as_array().unwrap().iter().map(describe));
+        actual.sort();
+        assert_eq!(actual, expected, "{self:?}");
+    }
+
     /// Requires `count` findings that accuse no region, each of `kind` and containing `text`.
     #[track_caller]
     pub fn expect_unattributed(&self, count: usize, kind: &str, text: &str) {
@@ -136,7 +163,9 @@ fn pinned_checkpoint_survives_every_rewritten_offer() {
     expect_findings(&servers, &NAMES, "fork", "up to block");
     servers.verify_evidence("state.evidence.json").expect_findings(&["sg"], "fork", "up to block");
     servers.serve_chains(&execute_forked_rounds(create_genesis(9), 12));
-    expect_findings(&servers, &NAMES, "invalid_reply", "signature");
+    let state = fs::read(servers.get_path("state")).unwrap();
+    run_watch(&servers, "").expect_unattributed(1, "invalid_reply", "signature");
+    assert_eq!(fs::read(servers.get_path("state")).unwrap(), state);
     write_json(&servers.get_path("new-root"), &create_genesis(9)).unwrap();
     run_watch(&servers, "--trust-root new-root").expect_error("the trust root's id is");
 
@@ -408,4 +437,85 @@ fn replicas_of_a_forked_region_are_not_called_unreachable() {
     let run = servers.run_audit_as_text("watch --cluster cluster.json --state state --once");
     assert_eq!(run.status, 3, "{run:?}");
     assert!(!run.stdout.contains("answered at no URL"), "{run:?}");
+}
+
+/// Returns an alarm with evidence about `sg`, whose heads are those of round 6.
+pub fn create_fork_alarm() -> Arc<Alarm> {
+    let chains = [execute_rounds(6), execute_forked_rounds(create_genesis(1), 6)];
+    let evidence = chains.map(|it| it[0].head.clone().unwrap()).into();
+    Arc::new(Alarm { region: SG, kind: AlarmKind::Fork, evidence, proof: None })
+}
+
+#[test]
+fn alarm_about_one_region_does_not_hide_the_rollback_of_another() {
+    let admission = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    for (alarm, expected) in [(Arc::new(admission), "sg alarm"), (create_fork_alarm(), "sg fork")] {
+        let servers = start_and_pin(2);
+        servers.serve_chains(&execute_rounds(8));
+        servers.serve_chains(&execute_rounds(4)[1..2]);
+        servers.lock_replica(SG, 0).alarms = vec![alarm];
+        run_watch(&servers, "").expect_mixed_findings(&["fra rollback", expected]);
+        servers.verify_evidence("state.evidence.json").expect_findings(&["fra"], "rollback", "");
+    }
+}
+
+/// No checkpoint has the blocks that `fra` loses, so only the pins of the second round witness them.
+#[test]
+fn permanent_finding_does_not_stop_the_pins_of_other_regions() {
+    let servers = start_and_pin(4);
+    servers.serve_chains(&execute_rounds(3)[..1]);
+    servers.edit_region(FRA, |served| served.chain.blocks = execute_rounds(5).remove(1).blocks);
+    run_watch(&servers, "").expect_mixed_findings(&["sg rollback"]);
+    servers.serve_chains(&execute_rounds(4)[1..2]);
+    run_watch(&servers, "").expect_mixed_findings(&["fra rollback", "sg rollback"]);
+}
+
+/// `sg` loses blocks, and then retires the keys of the lost heads in the checkpoints.
+#[test]
+fn key_rotation_below_a_lost_head_does_not_hide_the_rollback_of_another_region() {
+    let servers = Servers::start(execute_rounds(12));
+    let mut chains = vec![execute_rounds(2).remove(0), execute_rounds(10).remove(1)];
+    chains[0].rotate_keys(8);
+    servers.serve_chains(&chains);
+    run_watch(&servers, "").expect_mixed_findings(&["fra rollback", "sg rollback"]);
+}
+
+#[test]
+fn fork_of_member_sets_does_not_hide_the_rollback_of_another_region() {
+    let (servers, mut chains) = (start_and_pin(6), execute_rounds(6));
+    chains[1] = execute_rounds(4).remove(1);
+    let set = chains[0].retire_keys(1000);
+    Arc::make_mut(&mut chains[2].genesis).add_member_set(&set).unwrap();
+    let mut state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
+    state["member_sets"] = json!([BASE64_STANDARD.encode(chains[0].retire_keys(1001).encode())]);
+    write_json(&servers.get_path("state"), &state).unwrap();
+    servers.serve_chains(&chains);
+    let run = run_watch(&servers, "");
+    run.expect_mixed_findings(&["fra rollback", "sg fork"]);
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
+    assert_eq!(report["regions"]["va"]["replica_count"], 3);
+}
+
+/// Makes the last URL of `fra` lead to a replica of `va`.
+pub fn misdirect_last_url(servers: &Servers) {
+    let path = servers.get_path("cluster.json");
+    let mut file = ClusterFile::load(&path).unwrap();
+    file.regions.get_mut("fra").unwrap().replicas[2].url =
+        file.regions["va"].replicas[2].url.clone();
+    file.save(&path).unwrap();
+}
+
+#[test]
+fn url_of_another_region_accuses_no_region() {
+    let servers = start_and_pin(2);
+    misdirect_last_url(&servers);
+    let report = run_watch(&servers, "").expect_success();
+    assert_eq!(report["regions"]["fra"]["unchecked_replicas"], json!([2]));
+}
+
+#[test]
+fn url_of_another_ledger_accuses_no_region() {
+    let servers = start_and_pin(2);
+    servers.lock_replica(FRA, 2).chain = execute_forked_rounds(create_genesis(9), 2).remove(1);
+    run_watch(&servers, "").expect_unattributed(1, "invalid_reply", "of the same ledger");
 }
