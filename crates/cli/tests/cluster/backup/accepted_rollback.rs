@@ -107,6 +107,10 @@ async fn assert_replay_finds_only_the_alarm(cluster: &TestCluster) {
     cluster.run_json("audit export --output export").await;
     let finding = cluster.run_failing("audit replay export --trust-root trust-root.json").await;
     assert!(finding.contains("cannot be on one chain") || finding.contains("alarm"), "{finding}");
+    assert_eq!(finding.matches("finding: ").count(), 1, "{finding}");
+    let finding = cluster.run_failing("audit watch --once --state after-alarm.json").await;
+    assert_eq!(finding.matches("finding: ").count(), 1, "{finding}");
+    assert!(finding.contains("in region sg"), "{finding}");
 }
 
 async fn wait_for_checkpoint_of(cluster: &TestCluster, observer: &str, region: &str) {
