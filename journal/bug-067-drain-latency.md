@@ -14,8 +14,9 @@ saved up. It increases only while the budget is not negative. A window of the la
 reasoning: if every request is slow above some rate, each probe costs a whole period, and a window forgets that
 within a second. A budget remembers it until the share holds for the whole drain.
 
-Nothing is learned during a backlog once a normal latency exists. A new leader stays at the floor until it has one,
-unless it has no requests. A slice after idle time is at most 10 ms of the rate. Derived files are read ahead by
+Nothing is learned during a backlog, so a leader that is elected during one stays at the floor, unless it has no
+requests. The first version let it learn there, and an independent review's model then reached 2.4 times normal.
+A host on which even the floor doubles the p99 still misses the ratio. A slice after idle time is at most 10 ms of the rate. Derived files are read ahead by
 256 KiB, and mirrors defer to a replay for 300 s instead of 60.
 
 **Tests.** `replay_keeps_the_p99_below_twice_normal`, `latencies_of_a_long_replay_are_not_learned_as_normal`,

@@ -262,7 +262,7 @@ impl Mirror {
             prober: &mut self.prober,
             has_linked_pushes: (self.view.as_ref())
                 .is_some_and(|view| view.administration.protocol_version >= ProtocolVersion::V3),
-            should_defer: self.backlog.should_defer(now.monotonic_ms()),
+            should_defer: self.backlog.poll_should_defer(now.monotonic_ms()),
         };
         action(leader, &mut context);
     }
@@ -281,7 +281,7 @@ impl Mirror {
             self.holder = Some(Holder::new(store, &self.config));
         }
         let Some(holder) = &mut self.holder else { return Ok(()) };
-        let (view, should_defer) = (self.view.as_deref(), self.backlog.should_defer(now_ms));
+        let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
         holder.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {
             holder.poll_copies(now_ms, view, should_defer, &mut self.outbox);

@@ -3,16 +3,13 @@
 //! A snapshot goes first, since it bounds the time of a restart. When there is no such work, the
 //! actor runs the scrub.
 
-mod drain;
-
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use zledger_storage::{Disk, IndexMaintainer};
-use zledger_types::ProtocolVersion;
+use zledger_types::{DrainTimer, ProtocolVersion};
 
-use self::drain::DrainTimer;
 use crate::activity::ActivityMaintainer;
 use crate::commit_record::store_commit_index;
 use crate::context::Context;
@@ -21,6 +18,8 @@ use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
 use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
 
+/// Maintenance resumes when one replay has lasted this long.
+const MAX_DEFERRAL_US: u64 = 600_000_000;
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
@@ -60,7 +59,7 @@ impl Maintenance {
         let index = context.history.index.get_maintainer();
         Self {
             scrub: Scrub::new(&*disk, &context.history),
-            drain_timer: DrainTimer::default(),
+            drain_timer: DrainTimer::new(MAX_DEFERRAL_US),
             is_draining: false,
             stored_commit_index: 0,
             time_record: TimeRecordWriter::default(),

@@ -19,6 +19,7 @@ mod checkpoint;
 mod credential;
 mod directory;
 mod disk;
+mod drain_timer;
 pub mod encoding;
 mod event;
 mod genesis;
@@ -57,6 +58,7 @@ pub use disk::{
     DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
     StorageStatus,
 };
+pub use drain_timer::*;
 pub use event::*;
 pub use genesis::*;
 pub use head::*;

@@ -93,17 +93,29 @@ fn two_regions_advance_while_the_third_is_cut_off() {
 
 #[test]
 fn old_checkpoint_is_served_while_a_scan_is_deferred() {
+    check_scan_deferral(1, 300_000);
+}
+
+#[test]
+fn scan_is_not_deferred_to_a_replay_that_does_not_advance() {
+    check_scan_deferral(0, 10_000);
+}
+
+fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
     let mut cluster = start_loaded_cluster(&[100, 400_000, 100]);
     cluster.regions[2].is_cut_off = true;
     let peer = &mut cluster.regions[0].view.peers[1];
     (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
-    let scan_count = count_scans(&cluster);
+    let (scan_count, start_ms) = (count_scans(&cluster), cluster.now_ms);
     cluster.seal(1, LARGE_CHANGE_COUNT);
-    cluster.run_until(310_000, |cluster| {
+    while count_scans(&cluster) == scan_count {
+        assert!(cluster.now_ms < start_ms + expected_ms + 5000, "the scan is still deferred");
         assert!(cluster.can_serve(0, 1));
-        count_scans(cluster) > scan_count
-    });
-    assert!(cluster.now_ms > 300_000, "the scan started at {} ms", cluster.now_ms);
+        cluster.regions[0].view.peers[1].resolved_count =
+            (cluster.now_ms - start_ms) / 1000 * resolved_per_second;
+        cluster.run_for(10);
+    }
+    assert!(cluster.now_ms >= start_ms + expected_ms, "the scan started at {} ms", cluster.now_ms);
     cluster.run_until_current(6000, &[0]);
     assert!((0..400_000).step_by(137).all(|index| cluster.verify_read(0, 2, 1, index)));
 }

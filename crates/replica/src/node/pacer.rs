@@ -143,8 +143,8 @@ impl Pacer {
             self.rate += RATE_INCREASE;
         }
         self.rate = self.rate.max(self.get_floor());
-        // A long replay must not become the norm. A leader that is elected during one has no other.
-        if (!period.has_backlog || self.normal.p99_us.is_none()) && !period.has_bulk_work {
+        // Even at the floor, a replay's latency is not the normal one.
+        if !period.has_backlog && !period.has_bulk_work {
             self.normal.extend(period.latencies_us);
         }
     }

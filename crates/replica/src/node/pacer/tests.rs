@@ -129,14 +129,8 @@ fn floor_is_twice_the_arrival_rate_even_with_rare_rounds() {
 }
 
 #[test]
-fn leader_elected_during_a_replay_learns_the_latency_of_a_slow_host() {
-    let target_delay_us = compute_target_delay_us(21_990) - 20_000;
-    let mut leader = Leader::new();
-    let get_delay_us = |rate, _| 20_000 + target_delay_us * rate / 300_000;
-    leader.run_for(5, true, get_delay_us);
-    // What it learns at the floor includes the delay that the floor causes.
-    let delivered = leader.measure_replay(get_delay_us);
-    assert!((300_000..400_000).contains(&delivered), "{delivered}");
+fn leader_elected_during_a_replay_stays_at_the_floor() {
+    assert_near(Leader::new().measure_replay(|_, _| 0), 50_000);
 }
 
 #[test]
@@ -185,7 +179,9 @@ fn replay_keeps_the_p99_below_twice_normal() {
 #[test]
 fn latencies_of_a_long_replay_are_not_learned_as_normal() {
     // Even the floor makes some requests slow, and each further increase adds to that.
-    Leader::create_with_normal_latency().assert_p99_below_twice_normal(300, |rate, _| rate / 40);
+    for mut leader in [Leader::create_with_normal_latency(), Leader::new()] {
+        leader.assert_p99_below_twice_normal(300, |rate, _| rate / 40);
+    }
 }
 
 #[test]

@@ -1,20 +1,24 @@
-//! Bounds the time for which maintenance yields to the replay of a backlog. A link can stay in
+//! Bounds the time for which background work yields to the replay of a backlog. A link can stay in
 //! `Reconciling` for any length of time, for example while an operator has paused the replay.
 
-/// Maintenance resumes when the replay has not advanced for this long.
+/// The work resumes when the replay has not advanced for this long.
 const MAX_STALL_US: u64 = 10_000_000;
-/// It also resumes when one replay has lasted this long.
-const MAX_DEFERRAL_US: u64 = 600_000_000;
 
-#[derive(Default)]
-pub(super) struct DrainTimer {
+/// Decides whether background work yields to a replay.
+pub struct DrainTimer {
+    max_deferral_us: u64,
     started_at_us: u64,
     advanced_at_us: u64,
     progress: Option<u64>,
 }
 
 impl DrainTimer {
-    /// Returns whether maintenance yields. `progress` is `None` unless a backlog is replayed.
+    /// The work also resumes when one replay has lasted `max_deferral_us`.
+    pub fn new(max_deferral_us: u64) -> Self {
+        Self { max_deferral_us, started_at_us: 0, advanced_at_us: 0, progress: None }
+    }
+
+    /// Returns whether the work yields. `progress` is `None` unless a backlog is replayed.
     pub fn observe_progress(&mut self, progress: Option<u64>, now_us: u64) -> bool {
         if self.progress.is_none() {
             self.started_at_us = now_us;
@@ -24,7 +28,7 @@ impl DrainTimer {
         }
         progress.is_some()
             && now_us - self.advanced_at_us < MAX_STALL_US
-            && now_us - self.started_at_us < MAX_DEFERRAL_US
+            && now_us - self.started_at_us < self.max_deferral_us
     }
 }
 
@@ -34,7 +38,7 @@ mod tests {
 
     #[test]
     fn maintenance_yields_only_to_a_recent_replay_that_advances() {
-        let mut timer = DrainTimer::default();
+        let mut timer = DrainTimer::new(600_000_000);
         for (time_s, progress, expected) in [
             (0, None, false),
             (1, Some(5), true),
