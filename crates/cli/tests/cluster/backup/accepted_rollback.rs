@@ -277,6 +277,8 @@ async fn answer_about_refunds_does_not_select_a_chain_for_the_backup_check() {
     cluster.send_transfer(&refused).await;
     wait_until("fra decides", async || cluster.get_link("fra", "sg").await.received_count == 1)
         .await;
+    // A log has no signed head of its own before the first checkpoint.
+    create_current_backup(&cluster, "sg", "complete").await;
     cluster.kill_replicas(&replicas).await;
     cluster.run_json("backup create complete --from-disk replicas/sg-0/server.toml").await;
     cluster.run_json("backup check backup --accept-rollback").await;
