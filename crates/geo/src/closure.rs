@@ -32,7 +32,7 @@ use crate::{GatewayOutput, GatewayStore};
 
 /// The interval between queries that change nothing.
 const QUERY_INTERVAL_MS: u64 = 2000;
-/// The number of keys in one query, each of which costs the destination a lookup.
+/// The largest number of keys in one query, each of which costs the destination a lookup.
 const MAX_KEY_COUNT: usize = 8 * MAX_PARCEL_SIZE;
 /// A query has this many keys for each undecided transfer in the previous answer.
 const KEY_COUNT_FACTOR: usize = 16;
@@ -141,8 +141,9 @@ impl<S: GatewayStore> Context<'_, S> {
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let (mut undecided, mut decisions) = (Vec::new(), None);
-        for key in keys.into_iter().take(MAX_KEY_COUNT) {
-            decisions = self.store.prove_decisions(self.peer, key, certified.head.height())?;
+        let height = certified.head.height();
+        for (index, &key) in keys.iter().enumerate().take(MAX_KEY_COUNT) {
+            decisions = self.store.prove_decisions(self.peer, key, &keys[index + 1..], height)?;
             if decisions.is_some() {
                 break;
             }
@@ -150,9 +151,15 @@ impl<S: GatewayStore> Context<'_, S> {
         }
         let claim = (self.peer, Claim::Undecided(undecided));
         let signer = (self.signer, &self.view.membership.history);
-        let answer = ClosureAnswer::new(certified, claim, decisions, signer);
-        outputs.send(self.peer, Lane::Bulk, &Message::ClosureAnswer(answer.into()));
+        self.send_answer(ClosureAnswer::new(certified, claim, decisions, signer), outputs);
         Ok(())
+    }
+
+    /// A stopped peer's leader can have a key that only a fork of its member sets lists. It then has
+    /// the session of a removed replica, which carries only the control lane.
+    fn send_answer(&self, answer: ClosureAnswer, outputs: &mut Outputs) {
+        let lane = if has_alarm(self.view, self.peer) { Lane::Control } else { Lane::Bulk };
+        outputs.send(self.peer, lane, &Message::ClosureAnswer(answer.into()));
     }
 
     /// Returns up to `max_count` holds in closed parcels, from `first_sequence` on.
@@ -192,7 +199,8 @@ impl Exchange {
             self.apply_answer(context, &answer, checkpointed_count, outputs)?;
         } else if now.monotonic_ms() >= self.next_query_ms {
             self.next_query_ms = now.monotonic_ms() + QUERY_INTERVAL_MS;
-            let key_count = std::mem::take(&mut self.next_key_count).clamp(1, MAX_KEY_COUNT);
+            let key_count =
+                std::mem::take(&mut self.next_key_count).clamp(MAX_PARCEL_SIZE, MAX_KEY_COUNT);
             let holds = context.read_holds(self.judged_count, key_count)?;
             let query = ClosureQuery::Decisions(holds.iter().map(Transfer::get_key).collect());
             // A session with a replica that only a fork of the member sets lists has no other lane.
@@ -261,7 +269,7 @@ impl Exchange {
         {
             let signer = (signer, &view.membership.history);
             let answer = ClosureAnswer::new(certified, (peer, Claim::Closed), None, signer);
-            outputs.send(peer, Lane::Bulk, &Message::ClosureAnswer(answer.into()));
+            context.send_answer(answer, outputs);
         }
     }
 

@@ -33,13 +33,15 @@ pub trait GatewayStore: Clone {
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 
     /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
-    /// The proof continues with the adjacent decisions on that source's holds, up to the size of a
-    /// parcel. Returns `None` only if no block up to `height` has that decision. A store that cannot
+    /// The proof continues with the adjacent decisions while they are on `next_keys` of that source,
+    /// up to the size of a parcel, so a removed replica learns of no transfer that it cannot name.
+    /// Returns `None` only if no block up to `height` has a decision on `key`. A store that cannot
     /// tell yet must give [`io::ErrorKind::WouldBlock`], which is not fatal.
     fn prove_decisions(
         &self,
         source: RegionId,
         key: RequestKey,
+        next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>>;
 }

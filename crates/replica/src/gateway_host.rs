@@ -121,9 +121,10 @@ impl GatewayStore for HistoryStore {
         &self,
         source: RegionId,
         key: RequestKey,
+        next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
-        HistoryReader::new(&self.0.history).prove_decisions(source, key, height)
+        HistoryReader::new(&self.0.history).prove_decisions(source, key, next_keys, height)
     }
 }
 

@@ -208,3 +208,33 @@ fn rolled_back_region_accuses_no_peer_of_a_wrong_total() {
         assert!(!is_marked || !has_diverged(&cluster));
     }
 }
+
+/// After a fork of its member sets, each leader of the restored region has such a session. The tenth
+/// transfer of each direction is refused, and no outcome arrives before the alarm.
+#[test]
+fn closure_completes_over_the_session_of_a_removed_replica() {
+    let (mut cluster, stopped) = (Cluster::start(), 2);
+    let corridors = [(0, stopped), (stopped, 0)];
+    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = true);
+    for (from, to) in corridors {
+        (0..600).for_each(|_| cluster.submit_transfer(from, to));
+    }
+    cluster.run_for(1000);
+    cluster.network.isolate_region(0);
+    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = false);
+    cluster.run_for(100);
+    let height = cluster.regions[stopped].view.height;
+    cluster.run_for(5000);
+    (0..stopped).for_each(|it| cluster.regions[it].retired_peer = Some(RegionId(stopped as u8)));
+    cluster.restore_region(stopped, height);
+    cluster.network.heal_links();
+    crate::closure::resume_local_writes(&mut cluster);
+    cluster.run_for(20_000);
+    for (from, to) in corridors {
+        let peer = &cluster.regions[from].view.peers[to];
+        assert_eq!((peer.resolved_count, peer.refunded_count), (600, 60), "from region {from}");
+    }
+    for (from, to) in corridors {
+        assert!(cluster.regions[to].view.is_refusal_refunded(RegionId(from as u8), 9));
+    }
+}

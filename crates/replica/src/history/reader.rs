@@ -245,6 +245,7 @@ impl<'a> HistoryReader<'a> {
         &mut self,
         source: RegionId,
         key: RequestKey,
+        next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
         if self.height < height {
@@ -256,9 +257,11 @@ impl<'a> HistoryReader<'a> {
         };
         let block = self.read_block(position)?;
         let (header, mut events) = (block.record.header, Vec::new());
-        for index in (position.index..header.events.size as u32).take(MAX_PARCEL_SIZE) {
+        let keys = std::iter::once(&key).chain(next_keys).take(MAX_PARCEL_SIZE);
+        for (index, &key) in (position.index..header.events.size as u32).zip(keys) {
             let event = block.get_event(index)?;
-            if !matches!(&event, Event::Decision { transfer, .. } if transfer.debit_account.region() == source)
+            if !matches!(&event, Event::Decision { transfer, .. }
+                if transfer.get_key() == key && transfer.debit_account.region() == source)
             {
                 break;
             }

@@ -120,17 +120,19 @@ impl GatewayStore for History {
         &self,
         source: RegionId,
         key: RequestKey,
+        next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>> {
         let files = self.0.borrow();
-        let is_first = |event: &Event| {
+        let is_decision = |event: &Event, key| {
             matches!(event, Event::Decision { transfer, .. }
                 if transfer.get_key() == key && transfer.debit_account.region() == source)
         };
         let mut blocks = files.deciding_blocks.iter().filter(|(header, _)| header.height <= height);
         Ok(blocks.find_map(|&(header, ref events)| {
-            let start = events.iter().position(is_first)?;
-            let end = events.len().min(start + MAX_PARCEL_SIZE);
+            let start = events.iter().position(|event| is_decision(event, key))?;
+            let next_events = events[start + 1..].iter().zip(next_keys).take(MAX_PARCEL_SIZE - 1);
+            let end = start + 1 + next_events.take_while(|it| is_decision(it.0, *it.1)).count();
             let tree = MemoryTree::from_leaves(events.iter().map(Format::compute_hash).collect());
             let Ok(event_hashes) = prove_range(&tree, start as u64..end as u64, header.events.size);
             let Ok(header_hashes) =

@@ -8,7 +8,7 @@ use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
+    Genesis, Head, Lane, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
     SupplyChange, Transfer, TransferId, Tree,
 };
 
@@ -216,6 +216,11 @@ impl Region {
                 output => outputs.push(output),
             }
         }
+        // The session of a removed replica has only the control lane.
+        outputs.retain(|output| {
+            !matches!(*output, GatewayOutput::Send(peer, lane, _)
+                if self.retired_peer == Some(peer) && lane != Lane::Control)
+        });
         outputs
     }
 
