@@ -21,3 +21,14 @@ stays unknown. It may be the same race, but 226 runs cannot exclude a rate of 1 
   submission once.
 - **`added_bank_works_in_every_region_under_load`** passed 413 of 413 runs on commit 79748e2, under the same
   load, in addition to those in [process-faults](process-faults.md). Its one failure stays unexplained.
+
+## Failures on an overloaded machine
+
+One run of the whole suite at a load average of 100 to 270 on 32 cores failed three tests. Each passed alone at
+a load average of about 80, and none was changed.
+
+| Test | What its logs show |
+|---|---|
+| `large_backlog_drains_without_new_traffic_…` | No WAN session began within the link's 3 s windows for 56 s. The probable cause, not traced, is the WAN threads' low priority on a shared host |
+| `paused_leaders_do_not_stall_a_drain_at_one_megabit` | The drain had ended before the last fault was applied |
+| `change_needs_a_majority_before_and_after_it` | Eight elections in 12 s deposed the leader that the test had chosen |
