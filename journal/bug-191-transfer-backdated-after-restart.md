@@ -14,7 +14,7 @@ a mere restart of the processes needs none, each replica stores the confirmed ti
 (`node/clock/record.rs`). A leader accepts clocks that continue it. After a reboot the prediction is too
 early and matches nothing, so no boot id is needed. A new leader no longer repeats the whole wait.
 
-A prediction that does not match is not used against the clocks: one suspended or replaced machine
+One replica's prediction that does not match is not used against the clocks: one suspended or replaced machine
 would then make a region's time late.
 
 **Test.** `transfer_after_a_restart_is_not_booked_before_it_was_sent`, which failed before.

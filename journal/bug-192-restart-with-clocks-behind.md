@@ -18,6 +18,6 @@ a witness ends when the sampled regions disagree, in either direction.
 
 **Cost.** In that state every open deadline waits, until the clocks are corrected or a link returns.
 
-**Limit.** Clocks that come up behind by less than the downtime look like a shorter downtime, after which a
+**Limit.** Clocks that come up from a reboot behind by less than the downtime look like a shorter downtime, after which a
 cut-off region must settle. Expected failure: `clocks_behind_by_less_than_the_downtime_decide_no_deadline`.
-A region with no other region to ask accepts any clocks, as it accepts any step after 60 s.
+[Bug 212](bug-212-clocks-behind-stored-time.md) covers a restart without a reboot, and a region with no other one.

@@ -12,7 +12,7 @@ was forgotten 60 s into an outage.
 
 **Fix.** Once a second, each replica syncs the contradicting time with the voters' median
 (`node/clock/record.rs`). After a restart the leader advances it by the clocks, and relays it as an expired
-sample. Only the leader's file counts, because a replica that was down may have an outdated one. Clocks that
+sample. The newest file of a majority counts ([bug 211](bug-211-outdated-time-record.md)). Clocks that
 were set back meanwhile void it. A later time of most regions now becomes the reference.
 
 **Tests.** `unconfirmed_step_decides_no_deadline_after_a_reboot_or_a_failover`, the two cluster tests
@@ -23,5 +23,5 @@ failed before. `outdated_record_of_one_replica_delays_no_deadline` and
 **Cost.** A correction during a reboot can look like a longer downtime, and the time then stays unconfirmed
 until a link returns.
 
-**Limit.** The record can be a second old, and a leader whose file is lost or damaged has none. Such a restart
+**Limit.** The record can be a second old, and all the files can be lost or damaged. Such a restart
 is one with wrong clocks that nothing witnessed ([bug 55](bug-055-majority-of-clocks-ahead.md)).

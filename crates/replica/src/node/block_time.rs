@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use zledger_types::{
     CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds,
-    TimeSource, get_unix_ms,
+    TimeSource,
 };
 
 use super::batcher::RoundTime;
@@ -27,6 +27,8 @@ pub(super) struct ClockState {
     pub confirmation_start_us: Option<u64>,
     /// The ledger's Unix time at `confirmation_start_us`.
     initial_ledger_ms: u64,
+    /// The administration's `time_epoch` at `confirmation_start_us`, or at the last reset since.
+    time_epoch: u16,
 }
 
 impl Node {
@@ -150,15 +152,22 @@ impl Node {
             self.clock.first_confirmation_start_us.get_or_insert(now.monotonic_us);
         }
         let Some(timeout_us) = self.get_confirmation_timeout_us() else { return true };
-        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let view = self.context.history.get_view();
         if self.clock.confirmation_start_us.is_none() {
-            self.clock.initial_ledger_ms = ledger_ms;
+            self.clock.initial_ledger_ms = executed.unix_ms;
+            self.clock.time_epoch = view.administration.time_epoch;
         }
         let start_us = *self.clock.confirmation_start_us.get_or_insert(now.monotonic_us);
         let first_start_us = *self.clock.first_confirmation_start_us.get_or_insert(start_us);
         let mut clock = self.context.clock.lock();
-        if timeout_us > 0 {
-            clock.compare_with_disk(ledger_ms, now);
+        // At protocol version 1, one leader's clock may have chosen the last block's time.
+        let is_version_1 = view.administration.protocol_version == ProtocolVersion::V1;
+        clock.compare_with_disk(if is_version_1 { 0 } else { executed.unix_ms }, now);
+        // A reset declares the clocks right, and the stored times wrong.
+        if executed.epoch > self.clock.time_epoch {
+            self.clock.time_epoch = executed.epoch;
+            clock.discard_restored_sample(now);
         }
         // A new leader does not repeat the wait, but connects to the regions before it accepts clocks.
         let is_connecting = now.monotonic_us < start_us + timeout_us.min(CONFIRMATION_TIMEOUT_US);
@@ -176,7 +185,7 @@ impl Node {
         let is_new_chain = context.executed_time_ms.load(Ordering::Relaxed) == 0
             && context.cluster_id.get_creation_time_ms().is_none();
         let can_be_confirmed = match &self.leader_state {
-            Some(_) if is_new_chain || context.genesis.regions().len() == 1 => false,
+            Some(_) if is_new_chain => false,
             Some((it, _)) if context.history.get_height() < it.start_height => return None,
             Some(_) => self.count_clock_peers() > 0,
             // A follower gets the reference from its leader, unless that runs an earlier release.

@@ -150,7 +150,9 @@ impl NodeMessage {
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(_, Err(SubmitError::UndecidableDeadline))
-            | Self::Clock(ClockMessage::ReferenceReply(_)) => ProtocolVersion::V3,
+            | Self::Clock(ClockMessage::ReferenceReply(_) | ClockMessage::RecordReply(_)) => {
+                ProtocolVersion::V3
+            }
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::Fitness(_) => ProtocolVersion::V3,
             Self::ClusterConsensus(_, message) => {

@@ -28,6 +28,7 @@ pub const LOG_OPTIONS: LogOptions =
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
     booted_at_us: Rc<Cell<u64>>,
+    pub uptime_offset_ms: Rc<Cell<u64>>,
     pub clock_offset_ms: Rc<Cell<i64>>,
     pub leadership: Rc<Cell<Option<Leadership>>>,
     effects: Rc<RefCell<Vec<Effect>>>,
@@ -49,7 +50,7 @@ impl Ports for TestPorts {
     }
 
     fn get_uptime_ms(&self) -> u64 {
-        (self.now_us.get() - self.booted_at_us.get()) / 1000
+        (self.now_us.get() - self.booted_at_us.get()) / 1000 + self.uptime_offset_ms.get()
     }
 
     fn send(&self, effect: impl Into<Effect>) {

@@ -152,7 +152,19 @@ impl RegionClock {
 
     pub(super) fn read_last_regions(&self, now: Now) -> Vec<Reading> {
         let samples = self.list_last_region_samples(now);
-        samples.map(|(_, sample)| sample.get_reading(now.monotonic_ms())).collect()
+        let readings = samples.map(|(_, sample)| sample.get_reading(now.monotonic_ms()));
+        readings.filter(|it| !self.is_disproved(*it, now)).collect()
+    }
+
+    /// Returns whether another region's `reading` is before a time that two regions have had, while
+    /// nothing else contradicts this region's clocks.
+    fn is_disproved(&self, reading: Reading, now: Now) -> bool {
+        let Some(witnessed) = self.witnessed_time else { return false };
+        let witnessed = witnessed.get_reading(now.monotonic_ms());
+        witnessed.is_ahead_of(reading)
+            && !self.is_contradicted(now)
+            && !self.regions.contains_key(&RESTORED_SAMPLE_KEY)
+            && self.read_agreed_median(now).is_none_or(|it| !witnessed.is_ahead_of(it))
     }
 
     /// Returns whether a majority of this region and its peers has the time `agreed`, in samples
@@ -189,6 +201,7 @@ impl RegionClock {
         let regions: Vec<_> = (self.list_last_region_samples(now))
             .filter(|(region, _)| **region != RESTORED_SAMPLE_KEY)
             .map(|(_, sample)| sample.get_reading(now.monotonic_ms()))
+            .filter(|it| !self.is_disproved(*it, now))
             .collect();
         is_opposed(reference, &regions)
     }

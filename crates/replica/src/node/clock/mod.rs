@@ -44,6 +44,18 @@ pub enum ClockMessage {
     Reply(ClockReply),
     /// From protocol version 3 on, the reply of a replica that has a reference time.
     ReferenceReply(ReferenceReply),
+    /// From protocol version 3 on, the reply of a replica that has a record, but no reference time.
+    RecordReply(Box<RecordReply>),
+}
+
+/// See [`ClockMessage::RecordReply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordReply {
+    reply: ClockReply,
+    /// The newest record that the sender knows.
+    record: TimeRecord,
+    /// The time that the sender's own record and uptime predict.
+    prediction: Option<Reading>,
 }
 
 /// See [`ClockMessage::ReferenceReply`].
@@ -77,8 +89,15 @@ pub(crate) struct RegionClock {
     reference: Option<Sample>,
     /// Whether another region has had the time of the reference.
     is_witnessed: bool,
-    /// The previous process's record until it is used, and the uptime at the monotonic time 0.
-    loaded_record: Option<(TimeRecord, u64)>,
+    /// The previous process's record until it is used.
+    loaded_record: Option<TimeRecord>,
+    /// The newest of this replica's records and the relayed ones.
+    newest_record: Option<TimeRecord>,
+    has_compared_record: bool,
+    /// A lower bound of the time, from the last reference that another region has had.
+    witnessed_time: Option<Sample>,
+    /// By replica, the time that its loaded record and its uptime predict.
+    predictions: BTreeMap<u8, Sample>,
     voter_references: BTreeMap<u8, Sample>,
     step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
@@ -97,6 +116,10 @@ impl RegionClock {
             reference: None,
             is_witnessed: false,
             loaded_record: None,
+            newest_record: None,
+            has_compared_record: false,
+            witnessed_time: None,
+            predictions: BTreeMap::new(),
             voter_references: BTreeMap::new(),
             step: None,
             regions: BTreeMap::new(),
@@ -120,14 +143,18 @@ impl RegionClock {
         ClockMessage::Request(now.monotonic_ms())
     }
 
-    /// Adds this replica's reference to `reply`, if it has one.
+    /// Adds this replica's reference to `reply`, or else its newest record.
     pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
         let is_witnessed = self.is_witnessed;
-        match self.reference.map(|it| it.get_reading(now.monotonic_ms())) {
-            Some(reference) => {
+        match (self.reference.map(|it| it.get_reading(now.monotonic_ms())), self.newest_record) {
+            (Some(reference), _) => {
                 ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed })
             }
-            None => ClockMessage::Reply(reply),
+            (None, Some(record)) => {
+                let prediction = self.read_prediction(self.replica, now);
+                ClockMessage::RecordReply(Box::new(RecordReply { reply, record, prediction }))
+            }
+            (None, None) => ClockMessage::Reply(reply),
         }
     }
 
@@ -153,6 +180,14 @@ impl RegionClock {
             ClockMessage::Reply(reply) => (reply, None),
             ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed }) => {
                 (reply, Some((reference, is_witnessed)))
+            }
+            ClockMessage::RecordReply(message) => {
+                let RecordReply { reply, record, prediction } = *message;
+                self.merge_record(record, now);
+                if let Some(it) = prediction {
+                    record_sample(&mut self.predictions, from, (it, 0), reply.requested_at_ms, now);
+                }
+                (reply, None)
             }
         };
         if !self.rounds.record_reading(from, reading, requested_at_ms, now) {

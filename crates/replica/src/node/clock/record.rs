@@ -1,14 +1,16 @@
 //! What a replica remembers about the time across a restart of its whole region.
 //!
-//! Only a leader uses its record, because that of a replica that was down may be outdated. A
-//! contradiction returns as an expired sample, which the voters relay like that of a region.
+//! The record of a replica that was down may be outdated, so voters without a reference exchange
+//! theirs, and the leader uses the newest of a majority. A contradiction returns as an expired sample,
+//! which the voters relay like that of a region.
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
 use zledger_storage::Disk;
 use zledger_types::{Now, RegionId, TimeBounds};
 
-use super::sample::{Reading, Sample};
+use super::sample::{Reading, Sample, find_median, has_agreement};
 use super::{MAX_REGION_AGE_MS, RegionClock};
 use crate::Ports;
 use crate::context::Context;
@@ -23,9 +25,11 @@ const POLL_INTERVAL_MS: u64 = 100;
 const STORE_INTERVAL_MS: u64 = 1000;
 /// A record of confirmed clocks is stored again once it predicts the time this badly.
 const MAX_DRIFT_MS: u64 = 250;
+/// A record of confirmed clocks is stored again at this interval while the height changes.
+const REFRESH_INTERVAL_MS: u64 = 10_000;
 
 /// Three clocks at one instant.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct TimeRecord {
     /// The reference, or else the time that contradicts the clocks.
     time: Reading,
@@ -34,6 +38,10 @@ pub(super) struct TimeRecord {
     uptime_ms: u64,
     /// Whether `time` is a reference that another region has had.
     is_witnessed: bool,
+    /// The Unix time of the last such reference, advanced by the time for which replicas have run.
+    witnessed_ms: u64,
+    /// The executed height, which orders the records of different replicas.
+    height: u64,
 }
 
 impl TimeRecord {
@@ -55,15 +63,25 @@ impl TimeRecord {
 
     fn load(disk: &dyn Disk) -> Option<Self> {
         let bytes = load_hint(disk, FILE_NAME)?;
-        let fields: [[u8; 8]; 5] = bytes.as_chunks().0.try_into().ok()?;
-        let [earliest_ms, latest_ms, median_ms, uptime_ms, flag] = fields.map(u64::from_le_bytes);
+        let fields: [[u8; 8]; 7] = bytes.as_chunks().0.try_into().ok()?;
+        let [earliest_ms, latest_ms, median_ms, uptime_ms, flag, witnessed_ms, height] =
+            fields.map(u64::from_le_bytes);
         let time = Reading { earliest_ms, latest_ms };
-        Some(Self { time, median_ms, uptime_ms, is_witnessed: flag != 0 })
+        Some(Self { time, median_ms, uptime_ms, is_witnessed: flag != 0, witnessed_ms, height })
     }
 
     fn store(&self, disk: &dyn Disk) -> io::Result<()> {
-        let Self { time, median_ms, uptime_ms, is_witnessed } = *self;
-        let fields = [time.earliest_ms, time.latest_ms, median_ms, uptime_ms, is_witnessed.into()];
+        let Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height } = *self;
+        let Reading { earliest_ms, latest_ms } = time;
+        let fields = [
+            earliest_ms,
+            latest_ms,
+            median_ms,
+            uptime_ms,
+            is_witnessed.into(),
+            witnessed_ms,
+            height,
+        ];
         store_hint(disk, FILE_NAME, fields.map(u64::to_le_bytes).as_flattened())?.sync()?;
         disk.sync_directory()
     }
@@ -72,29 +90,55 @@ impl TimeRecord {
 impl RegionClock {
     /// Reads the record of the previous process, if there is one.
     pub fn load_record(&mut self, disk: &dyn Disk, ports: &impl Ports) {
-        let start_uptime_ms = ports.get_uptime_ms().saturating_sub(ports.now().monotonic_ms());
-        self.loaded_record = TimeRecord::load(disk).map(|record| (record, start_uptime_ms));
+        if let Some(record) = TimeRecord::load(disk) {
+            self.restore_record(record, ports.get_uptime_ms(), ports.now());
+        }
     }
 
-    /// Compares the clocks with the loaded record, and with the last block's Unix time `ledger_ms`.
+    pub(super) fn restore_record(&mut self, record: TimeRecord, uptime_ms: u64, now: Now) {
+        self.loaded_record = Some(record);
+        self.merge_record(record, now);
+        if let Some(time_ms) = record.predict_time_ms(uptime_ms) {
+            let sample = Sample::new(Reading::from_exact(time_ms), 0, 0, now.monotonic_ms());
+            self.predictions.insert(self.replica, sample);
+        }
+    }
+
+    /// Keeps the newer of `record` and the known one.
+    pub(super) fn merge_record(&mut self, record: TimeRecord, now: Now) {
+        let get_order = |it: TimeRecord| (it.height, it.time.earliest_ms);
+        if self.newest_record.is_none_or(|it| get_order(it) < get_order(record)) {
+            self.set_newest_record(record, now);
+        }
+    }
+
+    fn set_newest_record(&mut self, record: TimeRecord, now: Now) {
+        let witnessed = Reading::from_exact(record.witnessed_ms);
+        self.witnessed_time = Some(Sample::new(witnessed, 0, 0, now.monotonic_ms()));
+        self.newest_record = Some(record);
+    }
+
+    /// Compares the clocks with the voters' records, and with the last block's Unix time `ledger_ms`.
     /// Accepts them if they continue the recorded time, and else keeps what contradicts them.
     pub fn compare_with_disk(&mut self, ledger_ms: u64, now: Now) {
         let Some(median) = self.read_agreed_median(now) else { return };
-        let loaded = self.loaded_record.take();
-        if let Some((record, start_uptime_ms)) = loaded
-            && let Some(time_ms) = record.predict_time_ms(start_uptime_ms + now.monotonic_ms())
-            && median.is_near(Reading::from_exact(time_ms))
+        if let Some(record) = self.loaded_record.take()
+            && self.read_prediction(self.replica, now).is_some_and(|it| median.is_near(it))
             && (record.is_witnessed || !self.is_contradicted(now))
         {
             self.reference = Some(Sample::new(median, 0, 0, now.monotonic_ms()));
             self.is_witnessed = record.is_witnessed;
             return self.update_reference(now);
         }
-        // Clocks that are behind the last block do not show how long the region was down.
-        let after_ledger =
-            Reading { earliest_ms: ledger_ms, latest_ms: TimeBounds::UNKNOWN.latest_ms };
-        let contradiction = (loaded.and_then(|(record, _)| record.advance_contradiction(median)))
-            .or(after_ledger.is_ahead_of(median).then_some(after_ledger));
+        // Clocks that were set back pass the record's `median_ms` again, so it is compared only once.
+        let newest = self.newest_record.filter(|_| !self.has_compared_record);
+        self.has_compared_record = true;
+        // Clocks that are behind a time that has passed do not show how long the region was down.
+        let passed_ms = (ledger_ms.max(self.find_agreed_prediction_ms(now).unwrap_or(0)))
+            .max(newest.map_or(0, |it| it.time.earliest_ms));
+        let later = Reading { earliest_ms: passed_ms, latest_ms: TimeBounds::UNKNOWN.latest_ms };
+        let contradiction = (newest.and_then(|it| it.advance_contradiction(median)))
+            .or(later.is_ahead_of(median).then_some(later));
         if let Some(time) = contradiction {
             let sample = Sample::new(time, MAX_REGION_AGE_MS + 1, 0, now.monotonic_ms());
             self.regions.entry(RESTORED_SAMPLE_KEY).or_insert(sample);
@@ -102,8 +146,34 @@ impl RegionClock {
         }
     }
 
+    /// Ends a contradiction that only the disks support.
+    pub fn discard_restored_sample(&mut self, now: Now) {
+        self.regions.remove(&RESTORED_SAMPLE_KEY);
+        self.step = None;
+        self.update_reference(now);
+    }
+
+    /// Returns the time that the record and the uptime of `replica` predict.
+    pub(super) fn read_prediction(&self, replica: u8, now: Now) -> Option<Reading> {
+        self.predictions.get(&replica).map(|it| it.get_reading(now.monotonic_ms()))
+    }
+
+    /// Returns a lower bound of the Unix time. It needs the agreement of a majority, because the
+    /// prediction of a replica that has moved to another machine can be too late.
+    fn find_agreed_prediction_ms(&self, now: Now) -> Option<u64> {
+        let mut readings: Vec<_> =
+            self.voters.iter().filter_map(|&voter| self.read_prediction(voter, now)).collect();
+        let median = find_median(&mut readings, self.get_majority())?;
+        has_agreement(&readings, self.get_majority()).then_some(median.earliest_ms)
+    }
+
     /// Returns `None` while the clocks disagree, or nothing confirms or contradicts them.
-    pub(super) fn create_record(&self, uptime_ms: u64, now: Now) -> Option<TimeRecord> {
+    pub(super) fn create_record(
+        &self,
+        uptime_ms: u64,
+        height: u64,
+        now: Now,
+    ) -> Option<TimeRecord> {
         let median = self.read_agreed_median(now)?;
         let time = self.read_reference(now).or_else(|| {
             let regions = self.read_last_regions(now).into_iter().filter(|it| !it.is_near(median));
@@ -112,7 +182,13 @@ impl RegionClock {
         })?;
         // The delay of a slow sample must not be stored as a contradiction.
         let median_ms = time.clamp_to(median).earliest_ms;
-        Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed: self.is_witnessed })
+        let is_witnessed = self.is_witnessed;
+        let witnessed = self.witnessed_time.map(|it| it.get_reading(now.monotonic_ms()));
+        let witnessed_ms =
+            is_witnessed.then_some(time).or(witnessed).map_or(0, |it| it.earliest_ms);
+        // A replica that is replaying its log has not reached the height of its last record yet.
+        let height = height.max(self.newest_record.map_or(0, |it| it.height));
+        Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height })
     }
 }
 
@@ -131,9 +207,16 @@ impl TimeRecordWriter {
         }
         let uptime_ms = ports.get_uptime_ms();
         self.next_poll_ms = now.monotonic_ms() + POLL_INTERVAL_MS;
-        let Some(record) = context.clock.lock().create_record(uptime_ms, now) else { return };
+        let height = context.history.get_height();
+        let mut clock = context.clock.lock();
+        let Some(record) = clock.create_record(uptime_ms, height, now) else { return };
+        clock.set_newest_record(record, now);
+        drop(clock);
         let predicted_ms = (self.stored)
             .filter(|it| !it.is_contradiction() && it.is_witnessed == record.is_witnessed)
+            .filter(|it| {
+                it.height == record.height || uptime_ms < it.uptime_ms + REFRESH_INTERVAL_MS
+            })
             .and_then(|it| it.predict_time_ms(uptime_ms));
         if record.is_contradiction()
             || predicted_ms.is_none_or(|it| it.abs_diff(record.time.earliest_ms) > MAX_DRIFT_MS)

@@ -348,12 +348,49 @@ fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_relayed() {
 
 #[test]
 fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_recorded() {
-    let record = create_confirmed_clock(3).create_record(200, create_now(200, 0)).unwrap();
-    let mut restarted = RegionClock { loaded_record: Some((record, 0)), ..create_clock(3) };
+    let record = create_confirmed_clock(3).create_record(200, 1, create_now(200, 0)).unwrap();
+    let mut restarted = create_clock(3);
+    restarted.restore_record(record, 200, create_now(200, 0));
     sample_voters(&mut restarted, 120_000, &[0; 3]);
     sample_regions(&mut restarted, 120_000, &[-HOUR_MS]);
     restarted.compare_with_disk(START_UNIX_MS, create_now(120_200, 0));
     assert_eq!(measure_bounds(&restarted, 120_200), None);
+}
+
+/// Returns the bounds of a region with correct clocks that reboots twice for 60 s, and each time
+/// samples only a region whose clocks have `offset_ms`.
+fn measure_bounds_beside_wrong_region(offset_ms: i64) -> Option<[i64; 2]> {
+    let (mut clock, mut elapsed_ms) = (create_confirmed_clock(3), 200);
+    for is_sampled_first in [false, true] {
+        let record = clock.create_record(elapsed_ms, 1, create_now(elapsed_ms, 0)).unwrap();
+        elapsed_ms += 60_000;
+        clock = create_clock(3);
+        clock.restore_record(record, 0, create_now(elapsed_ms, 0));
+        sample_voters(&mut clock, elapsed_ms, &[0; 3]);
+        if is_sampled_first {
+            sample_regions(&mut clock, elapsed_ms, &[offset_ms]);
+        }
+        clock.compare_with_disk(START_UNIX_MS, create_now(elapsed_ms + 200, 0));
+        clock.accept_clocks(create_now(elapsed_ms + 200, 0));
+        sample_regions(&mut clock, elapsed_ms + 1000, &[offset_ms]);
+        elapsed_ms += 2 * HOUR_MS as u64;
+        sample_voters(&mut clock, elapsed_ms, &[0; 3]);
+    }
+    measure_bounds(&clock, elapsed_ms)
+}
+
+#[test]
+fn region_behind_a_witnessed_time_contradicts_no_clocks_after_a_reboot() {
+    assert_eq!(measure_bounds_beside_wrong_region(-HOUR_MS), None);
+    assert_eq!(measure_bounds_beside_wrong_region(HOUR_MS), Some([0, HOUR_MS + 100]));
+}
+
+/// A known issue. The region sees the same as after a shorter downtime with its own clocks ahead.
+#[test]
+#[should_panic(expected = "transfers are booked early")]
+fn region_behind_by_less_than_the_downtime_moves_no_booking_time() {
+    let bounds = measure_bounds_beside_wrong_region(-20_000);
+    assert!(bounds.is_none_or(|it| it[0] >= -1000), "transfers are booked early: {bounds:?}");
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use zledger_replica::{NodeInput, Ports, decode_block};
 use zledger_types::{
-    Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, Position, Reason, RegionId, Request,
-    ServiceError, Status,
+    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, Position, Reason,
+    RegionId, Request, ServiceError, Status,
 };
 
 use super::read_log;
 use crate::damage::remove_files;
+use crate::members::build_command;
 use crate::region::{Region, build_transfer, get_account};
 
 const STEP_MS: i64 = 60_000;
@@ -44,6 +45,34 @@ fn find_leader(region: &Region) -> Option<usize> {
             && region.get_status(index).leader == Some(index as u8)
     };
     region.list_indexes().find(is_leader)
+}
+
+/// Reboots the region and stops its leaders, until `index` leads during the wait for other regions.
+fn reboot_until_leader(region: &mut Region, index: usize) {
+    for _ in 0..20 {
+        region.list_indexes().for_each(|index| region.cut_power(index, 0));
+        region.start_all();
+        region.wait_until("there is a leader", |region| find_leader(region).is_some());
+        if let Some(leader) = find_leader(region).filter(|&leader| leader != index) {
+            region.run_for(1000);
+            region.kill(leader);
+            region.wait_until("there is a successor", |region| find_leader(region).is_some());
+        }
+        if find_leader(region) == Some(index) {
+            return region.run_for(RESUMPTION_MS);
+        }
+    }
+    panic!("replica {index} did not become the leader");
+}
+
+/// Makes the region one that has no other region to ask.
+fn stop_channels(region: &mut Region) {
+    let leader = region.wait_for_leader();
+    let ports = &region.machines[leader].ports;
+    let alarm = Alarm { region: RegionId(1), kind: AlarmKind::Fork, evidence: vec![], proof: None };
+    let command = Command::Control(Control::RaiseAlarm(alarm.into()));
+    ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+    region.run_for(1000);
 }
 
 /// Submits a new transfer, whose deadline is `delay_ms` after the true time, to the leader.
@@ -173,14 +202,92 @@ fn outdated_record_of_one_replica_delays_no_deadline() {
 }
 
 #[test]
+fn outdated_contradiction_of_the_leader_delays_no_deadline() {
+    for offset_ms in [STEP_MS, -STEP_MS] {
+        let mut region = create_region();
+        set_clock_offsets(&region, offset_ms);
+        region.run_for(5000);
+        let follower = (region.wait_for_leader() + 1) % 3;
+        region.kill(follower);
+        set_clock_offsets(&region, 0);
+        region.run_for(2 * STEP_MS as u64);
+        reboot_until_leader(&mut region, follower);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn leader_that_missed_a_contradiction_decides_no_deadline() {
+    let mut region = create_region();
+    let follower = (region.wait_for_leader() + 1) % 3;
+    region.kill(follower);
+    set_clock_offsets(&region, STEP_MS);
+    region.run_for(5000);
+    reboot_until_leader(&mut region, follower);
+    assert_undecided(&mut region, STEP_MS / 2);
+}
+
+#[test]
+fn clocks_behind_the_time_that_the_uptimes_predict_decide_no_deadline() {
+    let mut region = create_region();
+    region.kill_all();
+    region.run_for(2 * STEP_MS as u64);
+    set_clock_offsets(&region, -STEP_MS);
+    region.start_all();
+    region.run_for(RESUMPTION_MS);
+    assert_undecided(&mut region, -5000);
+    set_clock_offsets(&region, 0);
+    region.run_for(2000);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
+fn replicas_on_other_machines_with_longer_uptimes_delay_no_deadline() {
+    for uptimes_ms in [[3_600_000, 0, 0], [3_600_000, 7_200_000, 10_800_000]] {
+        let mut region = create_region();
+        region.kill_all();
+        for (machine, uptime_ms) in region.machines.iter().zip(uptimes_ms) {
+            machine.ports.uptime_offset_ms.set(uptime_ms);
+        }
+        reboot_until_leader(&mut region, 0);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn region_without_peers_does_not_accept_clocks_behind_its_last_block_at_once() {
+    let mut region = create_region();
+    stop_channels(&mut region);
+    reboot_region(&mut region, -STEP_MS);
+    assert_undecided(&mut region, -5000);
+    set_clock_offsets(&region, 0);
+    region.run_for(2000);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
+fn time_reset_ends_the_contradiction_by_the_last_block() {
+    let mut region = create_region();
+    reboot_region(&mut region, 10 * STEP_MS);
+    assert_eq!(submit_transfer(&mut region, None).unwrap().0, Status::Settled);
+    reboot_region(&mut region, 0);
+    assert_undecided(&mut region, 5000);
+    let leader = region.wait_for_leader();
+    region.submit(leader, build_command(2, AdminAction::ResetTime)).unwrap();
+    assert_eq!(submit_transfer(&mut region, None).unwrap().0, Status::Settled);
+    region.run_for(3000);
+    assert_deadlines_decided(&mut region);
+    reboot_region(&mut region, 0);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
 fn region_whose_channels_are_stopped_confirms_a_correction_of_its_clocks() {
     let mut region = create_region();
-    let leader = region.wait_for_leader();
-    let ports = &region.machines[leader].ports;
-    let alarm = Alarm { region: RegionId(1), kind: AlarmKind::Fork, evidence: vec![], proof: None };
-    let command = Command::Control(Control::RaiseAlarm(alarm.into()));
-    ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
-    region.run_for(1000);
+    stop_channels(&mut region);
+    // After this downtime, nothing on the disks contradicts the clocks.
+    region.kill_all();
+    region.run_for(2 * STEP_MS as u64);
     reboot_region(&mut region, -STEP_MS);
     set_clock_offsets(&region, 0);
     region.run_for(30_000);
