@@ -409,6 +409,7 @@ fn third_region_adopts_no_false_alarm_about_an_honest_total() {
     cluster.submit_transfer(FAULTY, 0);
     cluster.drain_and_check(5000);
     cluster.network.cut_links(|_, _| true);
+    cluster.allow_several_exclusions();
     [1, FAULTY].into_iter().for_each(|region| cluster.exclude_region(region));
     cluster.regions[FAULTY].head_edit = |head| {
         head.channels[0].is_stopped = true;

@@ -216,6 +216,7 @@ fn roll_back_both_regions() -> Cluster {
     let destination_height = cluster.regions[0].view.height;
     cluster.run_for(5000);
     cluster.network.cut_links(|_, _| true);
+    cluster.allow_several_exclusions();
     cluster.restore_region(FAULTY, source_height);
     cluster.restore_region(0, destination_height);
     cluster.submit_transfer(FAULTY, 0);
@@ -289,6 +290,7 @@ fn lose_credit_of_stopped_source(is_restore_known: bool) -> Cluster {
     cluster.restore_region(FAULTY, heights[1]);
     wait_for_own_alarm(&mut cluster);
     cluster.regions[0].config.restore_height = if is_restore_known { heights[0] + 1 } else { 0 };
+    cluster.allow_several_exclusions();
     cluster.restore_region(0, heights[0]);
     cluster.network.isolate_region(1);
     cluster.run_for(20_000);
@@ -319,6 +321,7 @@ fn stopped_source_refunds_no_hold_that_its_own_checkpoint_shows_as_credited() {
     cluster.regions[FAULTY].is_replay_paused = true;
     cluster.run_for(5000);
     cluster.network.cut_links(|_, _| true);
+    cluster.allow_several_exclusions();
     cluster.restore_region(0, height);
     let source_height = cluster.regions[FAULTY].view.height;
     cluster.restore_region(FAULTY, source_height);

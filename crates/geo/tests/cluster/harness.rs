@@ -113,6 +113,16 @@ impl Cluster {
         self.checker.exclude_region(region);
     }
 
+    /// Keeps each excluded region unchecked, for a test with two faulty regions.
+    pub fn allow_several_exclusions(&mut self) {
+        self.checker.are_several_exclusions_allowed = true;
+    }
+
+    /// Accepts checkpoints with a lost head of `region` whose keys a later set has retired.
+    pub fn allow_retired_head(&mut self, region: usize) {
+        self.checker.region_with_retired_head = Some(region);
+    }
+
     /// Stops checking that all regions derive the same checkpoints.
     pub fn allow_divergent_checkpoints(&mut self) {
         self.checker.is_divergence_allowed = true;

@@ -226,6 +226,7 @@ fn rotation_below_a_lost_head_does_not_split_the_checkpoints() {
         }
         backup.restore(&mut cluster);
         cluster.run_for(3000);
+        cluster.allow_retired_head(ORIGIN);
         rotate_key(&mut cluster, 101);
         cluster.run_for(1000);
         cluster.network.heal_links();

@@ -19,6 +19,10 @@ pub struct Checker {
     checkpoint_hashes: BTreeMap<u64, Hash>,
     /// The regions whose history was rewritten.
     excluded_regions: BTreeSet<usize>,
+    /// Without it, an exclusion ends the previous one.
+    pub are_several_exclusions_allowed: bool,
+    /// A region that has retired its keys below a head that it lost.
+    pub region_with_retired_head: Option<usize>,
     pub is_divergence_allowed: bool,
 }
 
@@ -37,11 +41,16 @@ impl Checker {
             transfer_count: 0,
             checkpoint_hashes: BTreeMap::new(),
             excluded_regions: BTreeSet::new(),
+            are_several_exclusions_allowed: false,
+            region_with_retired_head: None,
             is_divergence_allowed: false,
         }
     }
 
     pub fn exclude_region(&mut self, region: usize) {
+        if !self.are_several_exclusions_allowed {
+            self.excluded_regions.clear();
+        }
         self.excluded_regions.insert(region);
     }
 
@@ -85,8 +94,7 @@ impl Checker {
                 let genesis =
                     self.genesis.with_member_history(region.view.membership.history.clone());
                 for certified in checkpoint.cut.iter() {
-                    // A rewritten region can retire its keys below a head that it has lost.
-                    match self.excluded_regions.contains(&certified.head.region.index()) {
+                    match self.region_with_retired_head == Some(certified.head.region.index()) {
                         true => certified.verify_as_evidence(&genesis).unwrap(),
                         false => certified.verify(&genesis).unwrap(),
                     }
