@@ -30,3 +30,10 @@ backlog in memory a second time until that execution ends, and answers meanwhile
 The sum is no cryptographic commitment. It leaves out the spans that locate a bank's oldest open hold, which can
 have 512 items for each bank. Several voters compare nothing before protocol version 3. A leader still sends its
 account changes to the mirrors while its own check is pending.
+
+**Regression of the second fix.** An independent test of upgrades found false damage, and replicas that
+disagreed about accepting writes. Release 0.2 keeps `has_resumed_local_writes` after a restore or a power cut,
+whereas this release clears it when it executes the same log. A start from a snapshot of release 0.2 with that
+flag now reads the log back to the last resumption, and clears the flag if a possible loss follows it. The test is
+`snapshot_of_release_0_2_has_resumed_writes_only_if_the_log_has`. Each start of such a region reads that part of
+the log, until its next snapshot. A review of the changes to execution since 0.1 found no other such state.

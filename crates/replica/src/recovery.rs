@@ -16,9 +16,10 @@ use zledger_storage::{
     is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{Quarantine, QuarantineKind};
+use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
 
 use crate::commit_record::load_commit_index;
+use crate::executor::may_follow_loss;
 use crate::health::is_damage;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
@@ -215,7 +216,7 @@ fn load_derived(
     index_secret: &[u8; 16],
 ) -> io::Result<(LoadedSnapshot, Files, Index)> {
     let genesis = &config.genesis;
-    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
+    let mut snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
         LoadedSnapshot::from_empty_ledger(Ledger::new(genesis.clone(), config.signer.region))
     });
     let LoadedSnapshot { ledger, layout, .. } = &snapshot;
@@ -262,7 +263,37 @@ fn load_derived(
         files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
         files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
     }
+    if !snapshot.has_fingerprint()
+        && ledger.administration().has_resumed_local_writes
+        && has_possible_loss_after_resumption(height, &files, log)?
+    {
+        snapshot.ledger.stop_local_writes();
+    }
     Ok((snapshot, files, index))
+}
+
+/// Returns whether execution up to `height` ends the last [`AdminAction::ResumeLocalWrites`]. Release
+/// 0.2 never did, so its snapshot would otherwise differ from the state that the log gives.
+fn has_possible_loss_after_resumption(
+    height: u64,
+    files: &Files,
+    log: &LogReader,
+) -> io::Result<bool> {
+    let is_resumption = |request: &Request| matches!(request, Request::Administer(it) if it.action == AdminAction::ResumeLocalWrites);
+    for index in (1..=height).rev() {
+        let entry = &log.read_entries(index, index + 1, 0)?[0];
+        if decode_block(entry)?.requests.iter().any(is_resumption) {
+            let executed = ExecutedBlock::decode(entry, &files.blocks.records.read(index - 1)?)?;
+            let mut events = executed.block.requests.iter().zip(&executed.record.results.outcomes);
+            if events.any(|(it, outcome)| is_resumption(it) && *outcome == Outcome::Settled) {
+                return Ok(false);
+            }
+        }
+        if may_follow_loss(log.get_term(index - 1)?, entry) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns whether the last block of `ledger` has the same time in `files` and in `log`. Other

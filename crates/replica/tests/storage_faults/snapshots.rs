@@ -1,9 +1,14 @@
 //! Restarts from a base and a delta snapshot, and damage to either.
 
+use zledger_replica::{NodeInput, Ports};
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::{Amount, Request};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{
+    AdminAction, Administration, Alarm, AlarmKind, Amount, Command, Control, RegionId, Request,
+};
 
 use crate::damage::{Damage, damage_file, rewrite_snapshot};
+use crate::members::build_command;
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns the names of replica 0's snapshots, the base first.
@@ -142,5 +147,74 @@ fn snapshot_with_an_edited_counter_of_a_bank_is_rebuilt() {
         region.wait_until_repaired();
         let damage = region.get_status(0).storage.last_damage.unwrap_or_default();
         assert!(damage.contains("the state from the snapshot differs"), "{damage:?}");
+    }
+}
+
+/// Gives the snapshot the form of release 0.2, which has no trailer and never stops local writes.
+fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
+    #[derive(serde::Serialize)]
+    struct Part<'a>(&'a Administration);
+
+    impl Format for Part<'_> {
+        const TAG: Tag = Tag::Snapshot;
+    }
+
+    let part = Part(administration).encode().split_off(2);
+    // A marker and `changed_height` precede the fields that no later command has changed.
+    let (marker, fields) = part.split_at(10);
+    let count_height_bytes = |bytes: &[u8]| bytes.iter().position(|&it| it < 0x80).unwrap() + 1;
+    rewrite_snapshot(disk, |chunks, trailer| {
+        let start = chunks[1].windows(marker.len()).position(|it| it == marker).unwrap();
+        let stored = &mut chunks[1][start + marker.len()..];
+        let (offset, expected) =
+            (count_height_bytes(stored), &fields[count_height_bytes(fields)..]);
+        assert!(stored[offset..].starts_with(expected));
+        // `has_resumed_local_writes` is the last field.
+        stored[offset + expected.len() - 1] = 1;
+        *trailer = None;
+    });
+}
+
+#[test]
+fn snapshot_of_release_0_2_has_resumed_writes_only_if_the_log_has() {
+    // `r` is a resumption of local writes, and `p` a power cut.
+    for (steps, expected) in [("r", true), ("rp", false), ("rpr", true)] {
+        let mut region = Region::create(1, 0);
+        let (ports, kind) = (&region.machines[0].ports, AlarmKind::Rollback);
+        let alarm = Alarm { region: RegionId(0), kind, evidence: vec![], proof: None };
+        let command = Command::Control(Control::RaiseAlarm(alarm.into()));
+        ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+        region.run_for(1000);
+        for (id_byte, step) in (3..).zip(steps.chars()) {
+            if step == 'r' {
+                region.submit(0, build_command(id_byte, AdminAction::ResumeLocalWrites)).unwrap();
+            } else {
+                region.cut_power(0, 0);
+                region.start(0);
+                region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+            }
+        }
+        let height = region.get_status(0).height;
+        // The next snapshot is then a base.
+        region.kill(0);
+        list_snapshots(&region).iter().for_each(|it| region.machines[0].disk.remove(it).unwrap());
+        let name = format!("snapshot-{height:020}");
+        region.start(0);
+        region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+        for id_byte in 10..=u8::MAX {
+            region.submit(0, build_command(id_byte, AdminAction::ResumeDrain(None))).unwrap();
+        }
+        region.wait_until("there is a new base", |region| {
+            list_snapshots(region).first().is_some_and(|base| *base > name)
+        });
+        let administration = region.get_service(0).get_administration();
+        assert_eq!(administration.has_resumed_local_writes, expected, "{steps}");
+        region.kill(0);
+        rewrite_as_resumed(&region.machines[0].disk, &administration);
+        region.start(0);
+        let loaded = region.get_service(0).get_administration();
+        assert_eq!(loaded.has_resumed_local_writes, expected, "{steps}");
+        region.run_for(15_000);
+        assert_eq!(region.get_status(0).storage.damage_count, 0, "{steps}");
     }
 }
