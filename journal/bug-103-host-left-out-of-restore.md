@@ -30,3 +30,18 @@ late, after a repeated check, took the leadership of its running region and stop
 the start. A left-out voter that is under repair, or is behind and runs release 0.2, cannot report its log, so
 the region waits until it is restored or stopped. A candidate of release 0.2 makes no comparison. An
 attestation while the host is unreachable is the operator's statement that its blocks are gone.
+
+**Third fix.** An independent test of the second found two more ways. A learner gets no vote request, so it
+reported no log. A voter under repair sends no consensus message, so it counted as down, and the operator was
+told to attest. The comparison now covers every member and every connected replica, and an announcement is
+answered with the log's end too. The first leader's own new entries no longer count as a conflict for a member
+that had compared its log before: if it failed without replicating them, no election followed. A member with a
+shorter backup no longer takes itself to be behind one that was restored later, which had blocked their
+election at some seeds. The tests are the last three of `restore` in `crates/consensus/tests/group`, and
+`attested_majority_does_not_override_a_host_whose_log_is_under_repair`.
+
+**Cost and limits of the third fix.** A running learner of release 0.2 or a quarantined replica blocks the
+election until it is stopped or restored. A learner that is down delays it by three election timeouts. A
+process that has not yet opened its `peer_address` cannot be told from one that is down. A replica that joined
+after the backup counts only once it is connected. A member that first hears of the first leader by its log's
+end still records a conflict, until it sees a leader or restarts.

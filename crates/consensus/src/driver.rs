@@ -58,6 +58,8 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     presence: Presence,
+    /// The members to which the transport has a connection.
+    connected_members: MemberMask,
     /// The initial and recorded voters that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored marker covers.
@@ -100,6 +102,7 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             presence: Presence::default(),
+            connected_members: MemberMask::default(),
             unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
@@ -155,7 +158,7 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_behind } => {
-                self.report_log_end(from, last);
+                self.report_log_end(from, last.term);
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -177,12 +180,13 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::Announcement => {
                 self.handle_announcement(from, term);
+                self.report_log_end(from, term);
                 // Releases 0.1 and 0.2 send no `LogEnd`, but a log without a term is empty.
                 if term == 0 {
-                    self.handle_log_end(sender, Position::default());
+                    self.handle_log_end(sender, Position::default(), 0);
                 }
             }
-            Body::LogEnd(end) => self.handle_log_end(sender, end),
+            Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
         }
     }

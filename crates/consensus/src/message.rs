@@ -74,7 +74,7 @@ pub(crate) enum Body {
     /// The configuration entry at this position is committed.
     CommittedConfiguration(Position),
     /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
-    /// request in a group that was restored, also if the sender cannot vote.
+    /// request or an announcement in a group that was restored, also if the sender cannot vote.
     LogEnd(Position),
 }
 

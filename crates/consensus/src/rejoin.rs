@@ -78,7 +78,7 @@ pub enum RejoinWait {
     /// A restored log lacks the entries that an unrestored one has from this index on. One of the
     /// two is this member's.
     Restore(u64),
-    /// This member's log is restored, and these running voters have not reported the end of theirs.
+    /// This member's log is restored, and these running members have not reported the end of theirs.
     LogEnds(MemberMask),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
@@ -119,11 +119,12 @@ impl fmt::Display for RejoinWait {
                 "only some members were restored from a backup, and it lacks another's entries from \
                  index {index} on; stop them all, and repeat the restore with every disk"
             ),
-            Self::LogEnds(voters) => write!(
+            Self::LogEnds(members) => write!(
                 formatter,
-                "waiting for voters {:?} to report the end of their logs, which the restored one may \
-                 lack; restore any that cannot (docs/backup.md, Restoring a region)",
-                Vec::from_iter(voters.iter())
+                "waiting for the running replicas {:?} to report the end of their logs, which the \
+                 restored one may lack; if one is under repair or quarantined, stop them all, and \
+                 repeat the restore with every disk (docs/backup.md, Restoring a region)",
+                Vec::from_iter(members.iter())
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
                 formatter,

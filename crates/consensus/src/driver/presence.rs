@@ -2,7 +2,7 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, Message, RejoinWait, Trust};
+use crate::{DiskOrigin, LogSource, MemberMask, Message, RejoinWait, Trust};
 
 /// Indexed by member.
 pub(super) struct Presence(Box<[Option<Contact>; 256]>);
@@ -49,10 +49,18 @@ impl<L: LogSource> Consensus<L> {
             Some(Contact { sender, last_tick: tick, is_superseded: true });
     }
 
+    /// Records whether the transport has a connection to `member`. It shows that the member runs,
+    /// also if that sends no message because its log is under repair or in quarantine.
+    pub fn set_connected(&mut self, member: u8, is_connected: bool) {
+        self.connected_members = self.connected_members.without(member)
+            | MemberMask::from_iter(is_connected.then_some(member));
+    }
+
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
-            for peer in self.list_peers() {
+            let peers = self.list_peers().collect::<MemberMask>() | self.list_uncompared_members();
+            for peer in peers.iter() {
                 self.send(peer, Body::Announcement);
             }
         }
@@ -82,10 +90,13 @@ impl<L: LogSource> Consensus<L> {
         self.presence.0[usize::from(member)].filter(|_| is_heard).map(|it| it.sender.trust)
     }
 
-    /// Returns whether `member` is reachable, or this one has not run for long enough to tell.
+    pub(super) fn is_running(&self, member: u8) -> bool {
+        self.connected_members.contains(member) || self.get_reachable_trust(member).is_some()
+    }
+
+    /// Returns whether `member` is running, or this one has not run for long enough to tell.
     pub(super) fn may_be_running(&self, member: u8) -> bool {
-        self.tick_count <= self.get_presence_timeout_ticks()
-            || self.get_reachable_trust(member).is_some()
+        self.tick_count <= self.get_presence_timeout_ticks() || self.is_running(member)
     }
 
     fn get_presence_timeout_ticks(&self) -> u64 {

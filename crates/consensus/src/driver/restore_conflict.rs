@@ -3,9 +3,9 @@
 //! A restore's term outranks every log without having won an election, so it is no evidence that the
 //! entries which it would replace were never committed. Three rules keep such entries:
 //!
-//! - A restored member campaigns only once it has compared its log with that of every reachable
-//!   voter, whatever their trust. If it lacks entries, it is behind, so that the unrestored members
-//!   can elect a leader if they are a quorum.
+//! - A restored member campaigns only once it has compared its log with that of every running
+//!   member, whatever its role and trust. If it lacks entries, it is behind, so that the unrestored
+//!   members can elect a leader if they are a quorum.
 //! - A member that has such entries does not vote for the restored log.
 //! - It does not let a leader replace them, although it may not know them to be committed.
 
@@ -38,20 +38,22 @@ impl<L: LogSource> Consensus<L> {
         }
         // Any other `last` may be another restore's entry, which only `Body::LogEnd` leaves out.
         if last == own_last || is_restored_between(last.term, own_last.term) {
-            self.handle_log_end(candidate, last);
+            self.handle_log_end(candidate, last, last.term);
         }
         is_candidate_restored || (self.has_conflicting_peer() && last.term <= own_last.term)
     }
 
-    /// Answers any vote request that may be of a restored member.
-    pub(super) fn report_log_end(&mut self, candidate: u8, last: Position) {
-        if last.term >= TERMS_PER_RESTORE {
-            self.send(candidate, Body::LogEnd(self.get_elected_end()));
+    /// Answers a vote request or an announcement if its `term` may be that of a restored member. A
+    /// learner receives only the latter.
+    pub(super) fn report_log_end(&mut self, peer: u8, term: u64) {
+        if term >= TERMS_PER_RESTORE {
+            self.send(peer, Body::LogEnd(self.get_elected_end()));
         }
     }
 
     /// Compares the log of `peer`, which ends at `end`, with this member's, if that is restored.
-    pub(super) fn handle_log_end(&mut self, peer: Sender, end: Position) {
+    /// `max_term` bounds the term of a restore's entry that follows `end`.
+    pub(super) fn handle_log_end(&mut self, peer: Sender, end: Position, max_term: u64) {
         if !self.ends_with_restore() {
             return;
         }
@@ -63,10 +65,15 @@ impl<L: LogSource> Consensus<L> {
         if is_contained {
             contained_peers.insert(peer.member, peer.incarnation);
             *conflicting_peers = conflicting_peers.without(peer.member);
+        } else if end.term > own_last.term
+            && contained_peers.get(&peer.member) == Some(&peer.incarnation)
+        {
+            // The peer has its entries from a leader that was elected since the comparison, so the
+            // quorum rule protects them. It may be that leader, and fail before it replicates any.
         } else {
             *conflicting_peers = *conflicting_peers | MemberMask::from_iter([peer.member]);
             // A log with a later term wins the election as it is.
-            if end.term < own_last.term {
+            if end.term < own_last.term && max_term <= own_last.term {
                 self.rejoin.mark_behind();
             }
         }
@@ -74,7 +81,7 @@ impl<L: LogSource> Consensus<L> {
 
     /// Returns whether this member's log is restored, and may lack entries that a peer has.
     pub(super) fn must_postpone_restore(&self) -> bool {
-        self.has_conflicting_peer() || self.list_uncompared_voters().count_members() > 0
+        self.has_conflicting_peer() || self.list_uncompared_members().count_members() > 0
     }
 
     /// Returns the first index at which a leader's `entries`, which follow `previous`, would
@@ -116,29 +123,31 @@ impl<L: LogSource> Consensus<L> {
         {
             return Some(RejoinWait::Restore(index));
         }
-        let voters = self.list_uncompared_voters().iter();
-        let voters: MemberMask =
-            voters.filter(|&it| self.get_reachable_trust(it).is_some()).collect();
-        (voters.count_members() > 0).then_some(RejoinWait::LogEnds(voters))
+        let members: MemberMask =
+            self.list_uncompared_members().iter().filter(|&it| self.is_running(it)).collect();
+        (members.count_members() > 0).then_some(RejoinWait::LogEnds(members))
     }
 
     fn has_conflicting_peer(&self) -> bool {
         self.election.restore.conflicting_peers.count_members() > 0 && self.ends_with_restore()
     }
 
-    /// Returns the voters that may be running, and whose logs this member's restored one may lack.
-    fn list_uncompared_voters(&self) -> MemberMask {
+    /// Returns the members that may be running, and whose logs this member's restored one may lack.
+    /// A connected one may have joined after the backup.
+    pub(super) fn list_uncompared_members(&self) -> MemberMask {
         if !self.ends_with_restore() {
             return MemberMask::default();
         }
-        let is_uncompared = |&voter: &u8| {
-            let incarnation = self.election.restore.contained_peers.get(&voter);
-            self.may_be_running(voter)
-                && !self.presence.is_superseded(voter)
-                && incarnation != Some(&self.presence.get_incarnation(voter))
+        let is_uncompared = |&member: &u8| {
+            let incarnation = self.election.restore.contained_peers.get(&member);
+            self.may_be_running(member)
+                && !self.presence.is_superseded(member)
+                && incarnation != Some(&self.presence.get_incarnation(member))
         };
-        let voters = self.list_required_voters().without(self.config.member);
-        voters.iter().filter(is_uncompared).collect()
+        let members = self.list_required_voters()
+            | self.active_configuration.get_members()
+            | self.connected_members;
+        members.without(self.config.member).iter().filter(is_uncompared).collect()
     }
 
     fn ends_with_restore(&self) -> bool {

@@ -101,7 +101,7 @@ pub struct Cluster {
     pub capture: Option<Vec<Packet>>,
     pub step_count: u64,
     /// Packets by the step of their delivery.
-    network: BTreeMap<u64, Vec<Packet>>,
+    pub network: BTreeMap<u64, Vec<Packet>>,
     trace: DefaultHasher,
     proposal_count: u64,
 }

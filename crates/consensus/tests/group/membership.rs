@@ -17,7 +17,7 @@ impl Cluster {
         self.get_process(leader).consensus.propose_configuration(configuration, "change".into())
     }
 
-    fn commit_members(&mut self, voters: &[u8], learners: &[u8]) {
+    pub fn commit_members(&mut self, voters: &[u8], learners: &[u8]) {
         self.commit_proposal();
         let (leader, _) = self.get_roles();
         let index = self.propose_members(leader, voters, learners).unwrap();

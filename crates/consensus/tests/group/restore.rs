@@ -1,5 +1,7 @@
 //! Groups of which only some members were restored from a backup.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use zledger_consensus::{DiskOrigin, Entry, HardState, RejoinWait, TERMS_PER_RESTORE};
 
@@ -101,7 +103,7 @@ fn member_with_nothing_that_the_backup_lacks_joins_the_restored_ones() {
     let restored = [1, 1, 3, 3, SECOND_RESTORE];
     let others: [&[u64]; 5] =
         [&[1], &[1, 1, 3, 3], &[1, 2, 2], &[1, 1, FIRST_RESTORE], &[1, 1, 3, 3, FIRST_RESTORE]];
-    for (seed, other) in (0..).zip(others) {
+    for (seed, other) in (0..).zip(others.repeat(10)) {
         for (origin, is_attested) in [(DiskOrigin::Existing, false), (DiskOrigin::RolledBack, true)]
         {
             let mut cluster = start_restored_members(&restored, create_disk(other, origin), seed);
@@ -130,6 +132,86 @@ fn member_that_is_restored_after_a_repeated_check_joins_the_running_ones() {
         assert!(cluster.get_status(0).term < SECOND_RESTORE);
         cluster.start_members(&[OTHER_MEMBER]);
         cluster.run_ticks(100);
+        cluster.assert_convergence();
+    }
+}
+
+#[test]
+fn attestation_does_not_override_a_connected_member_that_sends_no_message() {
+    // The second joined after the backup.
+    for member in [OTHER_MEMBER, 3] {
+        let disk = create_disk(&[1, 1, 1], DiskOrigin::Existing);
+        let mut cluster = start_restored_members(&[1, 1, FIRST_RESTORE], disk, 0);
+        let set_connected = |cluster: &mut Cluster, is_connected| {
+            for restored in RESTORED_MEMBERS {
+                cluster.get_process(restored).consensus.set_connected(member, is_connected);
+            }
+        };
+        set_connected(&mut cluster, true);
+        attest_restored_members(&mut cluster);
+        cluster.assert_leaderless();
+        let expected = RejoinWait::LogEnds([member].into_iter().collect());
+        assert_eq!(cluster.get_status(0).rejoin_wait, Some(expected));
+        set_connected(&mut cluster, false);
+        cluster.assert_convergence();
+    }
+}
+
+/// Restores the voters, and starts them beside a learner that has `later_count` further entries.
+fn restore_beside_learner(voter_count: u8, later_count: usize, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(voter_count) });
+    let voters = cluster.list_members();
+    let learner = cluster.add_member();
+    cluster.commit_members(&voters, &[learner]);
+    cluster.assert_convergence();
+    let mut backup = cluster.get_disk(learner).clone();
+    (0..later_count).for_each(|_| cluster.assert_convergence());
+    let members = cluster.list_members();
+    cluster.cut_power(&members);
+    cluster.checker = Checker { committed: backup.entries.clone(), ..Checker::default() };
+    let (index, term) = (backup.entries.len() as u64 + 1, FIRST_RESTORE);
+    backup.entries.push(Entry { index, term, payload: "block".into(), ..Entry::default() });
+    backup.hard_state = HardState { term, vote: None, ..backup.hard_state };
+    backup.origin = DiskOrigin::Existing;
+    voters.iter().for_each(|&voter| cluster.replace_disk(voter, backup.clone()));
+    cluster.start_members(&members);
+    cluster
+}
+
+#[test]
+fn restored_voters_elect_a_leader_only_if_the_backup_has_the_entries_of_a_learner() {
+    for (seed, voter_count) in (0..6).zip([1, 3].repeat(3)) {
+        restore_beside_learner(voter_count, 0, seed).assert_convergence();
+        let mut cluster = restore_beside_learner(voter_count, 2, seed);
+        cluster.assert_leaderless();
+        assert!(matches!(cluster.get_status(0).rejoin_wait, Some(RejoinWait::Restore(_))));
+    }
+}
+
+#[test]
+fn first_leader_after_a_restore_is_replaced_if_it_has_replicated_nothing() {
+    for seed in 0..10 {
+        let disk = create_disk(&[1, 1, FIRST_RESTORE], DiskOrigin::Existing);
+        let mut cluster = start_restored_members(&[1, 1, FIRST_RESTORE], disk, seed);
+        cluster.start_members(&[OTHER_MEMBER]);
+        attest_restored_members(&mut cluster);
+        cluster.get_process(OTHER_MEMBER).consensus.attest_disk();
+        cluster.wait_until(|cluster| cluster.find_leader().is_some());
+        let (leader, followers) = cluster.get_roles();
+        // Of the leader's messages, only the end of its log arrives.
+        let mut recipients = BTreeSet::new();
+        cluster.wait_until(|cluster| {
+            for packets in cluster.network.values_mut() {
+                packets
+                    .retain(|it| it.from == leader && it.message.is_log_end() || it.to == leader);
+                recipients.extend(packets.iter().filter(|it| it.from == leader).map(|it| it.to));
+            }
+            recipients.len() == followers.len()
+        });
+        for packet in std::mem::take(&mut cluster.network).into_values().flatten() {
+            cluster.deliver_packet(packet);
+        }
+        cluster.crash_members(&[leader]);
         cluster.assert_convergence();
     }
 }

@@ -270,6 +270,7 @@ impl Actor for Node {
             }
             NodeInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);
+                self.consensus.set_connected(replica, version.is_some());
             }
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}

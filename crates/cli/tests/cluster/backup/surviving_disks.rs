@@ -88,6 +88,15 @@ async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]) {
     }
 }
 
+async fn assert_leaderless(cluster: &TestCluster, replicas: &[ReplicaName]) {
+    // This is about ten election timeouts.
+    for _ in 0..30 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let statuses = join_all(replicas.iter().map(|it| cluster.get_replica_status(it))).await;
+        assert!(statuses.iter().flatten().all(|it| it.leader.is_none()), "{statuses:?}");
+    }
+}
+
 #[tokio::test]
 async fn attested_majority_does_not_override_a_host_that_the_restore_left_out() {
     let (cluster, replicas) = lose_other_disks(3).await;
@@ -106,12 +115,7 @@ async fn attested_majority_does_not_override_a_host_that_the_restore_left_out() 
         .await;
     }
     attest_disks(&cluster, &replicas[1..]).await;
-    // This is about ten election timeouts.
-    for _ in 0..30 {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        let statuses = join_all(replicas.iter().map(|it| cluster.get_replica_status(it))).await;
-        assert!(statuses.iter().flatten().all(|it| it.leader.is_none()), "{statuses:?}");
-    }
+    assert_leaderless(&cluster, &replicas).await;
     cluster.kill_replicas(&replicas).await;
     assert_complete_restore(&cluster, &replicas).await;
 }
@@ -236,4 +240,41 @@ async fn zeroed_end_of_a_surviving_log_is_reported() {
     cluster.run_json("backup check backup").await;
     assert_refusal(&cluster, &format_region_restore(replica), expected).await;
     cluster.run_json(&format!("{} --accept-rollback", format_region_restore(replica))).await;
+}
+
+#[tokio::test]
+async fn attested_majority_does_not_override_a_host_whose_log_is_under_repair() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    back_up(&cluster).await;
+    for _ in 0..40 {
+        cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    }
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    let path = cluster.load_config(&replicas[0]).data_directory.join("log-0000000000");
+    let mut log = fs::read(&path).unwrap();
+    let end_offset = log.iter().rposition(|&byte| byte != 0).unwrap();
+    // No peer has the entries of this sector, so the repair cannot end.
+    log[end_offset - 2048] ^= 5;
+    fs::write(path, log).unwrap();
+    cluster.run_json(CHECK).await;
+    for replica in &replicas[1..] {
+        erase_disk(&cluster, replica);
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    let expected = format!("running replicas [{}] to report", replicas[0].index);
+    for replica in &replicas[1..] {
+        wait_until("the restored replica names the one under repair", async || {
+            let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
+            wait.is_some_and(|wait| wait.contains(&expected))
+        })
+        .await;
+    }
+    attest_disks(&cluster, &replicas[1..]).await;
+    assert_leaderless(&cluster, &replicas).await;
 }
