@@ -40,8 +40,9 @@ shorter backup no longer takes itself to be behind one that was restored later, 
 election at some seeds. The tests are the last three of `restore` in `crates/consensus/tests/group`, and
 `attested_majority_does_not_override_a_host_whose_log_is_under_repair`.
 
-**Cost and limits of the third fix.** A running learner of release 0.2 or a quarantined replica blocks the
-election until it is stopped or restored. A learner that is down delays it by three election timeouts. A
+**Cost and limits of the third fix.** A left-out learner of release 0.2 or a quarantined replica blocks the
+election until it is stopped or restored. A restored learner of that release is recognized by its term; the
+simulator showed the need. A learner that is down delays it by three election timeouts. A
 process that has not yet opened its `peer_address` cannot be told from one that is down. A replica that joined
 after the backup counts only once it is connected. A member that first hears of the first leader by its log's
 end still records a conflict, until it sees a leader or restarts.

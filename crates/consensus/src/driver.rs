@@ -181,10 +181,7 @@ impl<L: LogSource> Consensus<L> {
             Body::Announcement => {
                 self.handle_announcement(from, term);
                 self.report_log_end(from, term);
-                // Releases 0.1 and 0.2 send no `LogEnd`, but a log without a term is empty.
-                if term == 0 {
-                    self.handle_log_end(sender, Position::default(), 0);
-                }
+                self.infer_log_end(sender);
             }
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
