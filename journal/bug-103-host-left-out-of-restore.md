@@ -46,3 +46,7 @@ simulator showed the need. A learner that is down delays it by three election ti
 process that has not yet opened its `peer_address` cannot be told from one that is down. A replica that joined
 after the backup counts only once it is connected. A member that first hears of the first leader by its log's
 end still records a conflict, until it sees a leader or restarts.
+
+**Open.** If a learner that is down has the only copy of some blocks, the restored voters elect a leader without
+them, and the operator is not asked. The learner keeps its log. `restored_voters_wait_for_a_learner_that_is_down`
+is expected to fail.

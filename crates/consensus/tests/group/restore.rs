@@ -188,6 +188,16 @@ fn restored_voters_elect_a_leader_only_if_the_backup_has_the_entries_of_a_learne
     }
 }
 
+/// A known issue. An election awaits no learner, and so asks for no attestation about one.
+#[test]
+#[should_panic(expected = "a leader lacks the entries of a stopped learner")]
+fn restored_voters_wait_for_a_learner_that_is_down() {
+    let mut cluster = restore_beside_learner(3, 2, 0);
+    cluster.crash_members(&[3]);
+    cluster.run_ticks(20 * u64::from(Options::new(3).election_ticks));
+    assert!(cluster.find_leader().is_none(), "a leader lacks the entries of a stopped learner");
+}
+
 #[test]
 fn first_leader_after_a_restore_is_replaced_if_it_has_replicated_nothing() {
     for seed in 0..10 {
