@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use zledger_audit::{ReplayOptions, replay_export};
@@ -459,4 +460,41 @@ fn export_reads_no_block_from_a_url_of_another_region() {
     misdirect_last_url(&servers);
     servers.run_audit(EXPORT).expect_success();
     servers.run_audit(REPLAY).expect_success();
+}
+
+/// Returns chains in which `sg` has lost a member set that `va` serves, and `fra` has lost blocks.
+fn execute_rounds_with_lost_member_set() -> Vec<Chain> {
+    let mut chains = execute_rounds(8);
+    chains[1] = execute_rounds(6).remove(1);
+    let lost_set = chains[0].retire_keys(30);
+    Arc::make_mut(&mut chains[2].genesis).add_member_set(&lost_set).unwrap();
+    chains
+}
+
+/// Requires that `replay` reports the rollback of `fra` after an `export` with a finding about `sg`.
+#[track_caller]
+fn expect_replay_after_export_finding(chains: Vec<Chain>, kind: &str) {
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_findings(&["sg"], kind, "");
+    let run = servers.run_audit(REPLAY);
+    assert!(
+        run.status == 3 && run.stderr.contains("rollback in region fra"),
+        "replay does not report the rollback of fra: {run:?}"
+    );
+}
+
+/// Bug 216.
+#[test]
+#[should_panic(expected = "replay does not report the rollback of fra")]
+fn fork_of_member_sets_does_not_prevent_the_replay_of_other_regions() {
+    let mut chains = execute_rounds_with_lost_member_set();
+    chains[0].rotate_keys(31);
+    expect_replay_after_export_finding(chains, "fork");
+}
+
+/// Bug 216.
+#[test]
+#[should_panic(expected = "replay does not report the rollback of fra")]
+fn lost_key_rotation_does_not_prevent_the_replay_of_other_regions() {
+    expect_replay_after_export_finding(execute_rounds_with_lost_member_set(), "invalid_reply");
 }
