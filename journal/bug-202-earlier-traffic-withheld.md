@@ -17,7 +17,12 @@
 `resends::a_rejected_flagged_payment_settles_when_it_is_repeated_with_new_ids`.
 `compatibility::payments::query_with_the_date_of_a_version_2_payment_is_answered` covers the block's time.
 
-**Cost.** Release 0.1 paid future dates, so a query that quotes one stays `NARR`.
+An independent test of the third fix got `AG09` for a settled version 1 payment with a `TxId`, which a summary
+does not show. Every summary with a placeholder now has that key.
+`a_placeholder_query_does_not_deny_a_version_1_payment_with_a_transaction_id` failed without it.
+
+**Cost.** Release 0.1 paid future dates, so a query that quotes one stays `NARR`. So does a query by `MsgId` and a
+placeholder for an unknown or rejected payment, if a version 1 payment with a placeholder may fit.
 
 **Limit.** A delayed original is paid after its flagged resend was rejected, if that resend replaced the
 `MsgId` and every own id. The original is then byte for byte the documented repetition.

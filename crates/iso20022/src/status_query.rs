@@ -216,7 +216,7 @@ impl StatusQuery {
         similar.retain(|record| match record.transfer.get_payment() {
             Some(payment) if payment.has_own_id() => !is_identified,
             // Nothing shows that such a summary has a `TxId`, and so can have this `MsgId`.
-            Some(payment) if payment.summary.is_some() => !is_match_paid,
+            Some(payment) if payment.summary.is_some() => !is_match_paid && !is_identified,
             _ => true,
         });
         let similar = similar.into_iter().max_by_key(|record| is_paid(record) != is_match_paid);

@@ -81,7 +81,8 @@ pub enum PaymentAttribute<'a> {
         /// Whether `EndToEndId` is no placeholder.
         has_end_to_end_id: bool,
     },
-    /// A UETR or `TxId` beside a placeholder in `EndToEndId`, and optionally the receiving bank.
+    /// A UETR or a possible `TxId` beside a placeholder in `EndToEndId`, and optionally the
+    /// receiving bank.
     OwnIdWithPlaceholder(Option<BankId>),
 }
 
@@ -294,7 +295,9 @@ impl Transfer {
             let id = SharedId::UNKNOWN_END_TO_END_ID;
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
         }
-        if payment.has_own_id() && !has_end_to_end_id {
+        // A summary does not show whether its payment had a `TxId`.
+        let may_have_own_id = payment.has_own_id() || payment.summary.is_some();
+        if may_have_own_id && !has_end_to_end_id {
             let receivers = [None, Some(self.credit_account.bank())];
             attributes.extend(receivers.map(PaymentAttribute::OwnIdWithPlaceholder));
         }
@@ -312,8 +315,7 @@ impl Transfer {
             }
             let is_other_id = match id {
                 SharedId::Transaction(_) => payment.uetr.is_some(),
-                // A summary does not show whether its payment had a `TxId`.
-                SharedId::EndToEnd(_) => payment.has_own_id() || payment.summary.is_some(),
+                SharedId::EndToEnd(_) => may_have_own_id,
                 SharedId::Instruction(_) | SharedId::Absent { .. } => false,
             };
             attributes.extend(is_other_id.then_some(PaymentAttribute::OtherId(id)));

@@ -153,10 +153,23 @@ fn a_placeholder_query_is_answered_if_no_payment_with_its_own_id_fits() {
             &[payment.clone(), format_payment("EndToEndId=E UETR=1")],
             2,
         );
-        assert_eq!(chain.answer_query(&query), "PDNG AG09");
+        // A summary of the history can be that of a payment with a `TxId` and the quoted `MsgId`.
+        let expected_statuses = match ledger.version {
+            ProtocolVersion::V1 => ["PDNG NARR", "PDNG NARR"],
+            _ => ["PDNG AG09", "RJCT RC04"],
+        };
+        assert_eq!(chain.answer_query(&query), expected_statuses[0]);
         chain.submit_message(&ledger, &format_message(&[payment.replace("CCCCDEFF", "ZZZZDEFF")]));
-        assert_eq!(chain.answer_query(&query), "RJCT RC04");
+        assert_eq!(chain.answer_query(&query), expected_statuses[1]);
     }
+}
+
+#[test]
+fn a_placeholder_query_does_not_deny_a_version_1_payment_with_a_transaction_id() {
+    let ledger = Ledger { version: ProtocolVersion::V1, ..Ledger::new() };
+    let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=NOTPROVIDED TxId=T"));
+    assert_eq!(chain.submit_message(&ledger, &format_message(&[payment])), "ACSC");
+    assert_eq!(chain.answer_query(&format_query("NOTPROVIDED")), "PDNG NARR");
 }
 
 #[test]
