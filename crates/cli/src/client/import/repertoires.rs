@@ -2,51 +2,136 @@
 //!
 //! Programs differ in what they write for such a character: `?`, `_`, a similar character, a
 //! transliteration, an escape sequence or nothing. All of them keep the characters that the encoding
-//! has. So a character can become any text, but only if an encoding that has the result lacks it.
+//! has. So a character outside ASCII that the saved text does not have can have become any ASCII text
+//! or symbol, whatever the encoding was. Other letters outside ASCII also distinguish two payments, so
+//! they count as a replacement only if a known encoding has the saved text and lacks the character.
+
+use std::{cell::RefCell, collections::HashMap};
 
 use unicode_normalization::UnicodeNormalization;
 
 use super::encodings::list_encodings;
 
-/// A bit set of the encodings that have every character of a text. Bit 0 is ASCII.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EncodingSet(u64);
+/// In a bit set of encodings, bit 0 is ASCII, and this one stands for every unlisted encoding.
+const UNLISTED_ENCODING: u64 = 1 << 63;
 
-impl EncodingSet {
-    pub fn compute_for(text: &str) -> Self {
-        if text.is_ascii() {
-            return Self(u64::MAX);
+/// Every encoding with Chinese characters has these, so `十一月` never becomes `一月`.
+const CHINESE_NUMERALS: &str = "一二三四五六七八九十０１２３４５６７８９";
+
+struct Character {
+    value: char,
+    /// The bit set of the encodings that are known to have `value`.
+    encodings: u64,
+    /// The Bloom filter of the folded `value`.
+    filter: u128,
+}
+
+/// A text with what its comparisons need, so that most of them take only a few bit operations.
+pub struct EncodableText {
+    /// The characters as given, and composed if that differs, as some programs do before they encode.
+    forms: Vec<Vec<Character>>,
+    folded: String,
+    /// The bit set of the listed encodings that have the whole text.
+    encodings: u64,
+    /// The Bloom filter of `folded`.
+    filter: u128,
+    /// The Bloom filter of the characters of `folded` outside ASCII.
+    non_ascii_filter: u128,
+}
+
+impl EncodableText {
+    pub fn new(text: &str) -> Self {
+        let create_character = |value: char| Character {
+            value,
+            encodings: get_encodings(value),
+            filter: compute_filter(fold_text(value.encode_utf8(&mut [0; 4])).chars()),
+        };
+        let mut forms = vec![Vec::from_iter(text.chars().map(create_character))];
+        if !text.nfc().eq(text.chars()) {
+            forms.push(text.nfc().map(create_character).collect());
         }
-        let encodings = list_encodings().zip(1..).filter(|(it, _)| !it.encode(text).2);
-        Self(encodings.map(|(_, index)| 1 << index).sum())
+        let folded = fold_text(text);
+        Self {
+            encodings: forms[0].iter().fold(!UNLISTED_ENCODING, |bits, it| bits & it.encodings),
+            filter: compute_filter(folded.chars()),
+            non_ascii_filter: compute_filter(folded.chars().filter(|it| !it.is_ascii())),
+            forms,
+            folded,
+        }
+    }
+
+    /// Returns whether saving the text in an encoding that lacks one of its characters can give `saved`.
+    pub fn can_lose_characters(&self, saved: &Self) -> bool {
+        let mut encodings = saved.encodings & !self.encodings;
+        if saved.non_ascii_filter & !self.filter == 0 {
+            encodings |= UNLISTED_ENCODING;
+        }
+        encodings != 0 && self.forms.iter().any(|it| self.can_save_form(it, saved, encodings))
+    }
+
+    /// Returns whether `saved` has a letter or a number outside ASCII that is not from this text.
+    fn lacks_characters_of(&self, saved: &Self) -> bool {
+        let is_new_number = |it: &Character| {
+            !it.value.is_ascii() && it.value.is_numeric() && !self.has_character(it.value)
+        };
+        !is_subsequence(saved.folded.chars().filter(|it| !it.is_ascii()), &self.folded)
+            || saved.forms[0].iter().any(is_new_number)
+    }
+
+    fn has_character(&self, value: char) -> bool {
+        self.forms.iter().flatten().any(|it| it.value == value)
+    }
+
+    fn can_save_form(&self, form: &[Character], saved: &Self, mut encodings: u64) -> bool {
+        for character in form {
+            if character.filter & !saved.filter != 0 {
+                encodings &= !character.encodings;
+                if encodings == 0 {
+                    return false;
+                }
+            }
+        }
+        let digits = form.iter().map(|it| it.value).filter(char::is_ascii_digit);
+        if !is_subsequence(digits, &saved.folded) {
+            return false;
+        }
+        let mut bits = (0..u64::BITS).map(|index| encodings & (1 << index)).filter(|&it| it != 0);
+        bits.any(|bit| {
+            if bit == UNLISTED_ENCODING && self.lacks_characters_of(saved) {
+                return false;
+            }
+            let runs = form.split(|it| it.encodings & bit == 0 && !saved.has_character(it.value));
+            let runs = runs.map(|run| fold_text(&String::from_iter(run.iter().map(|it| it.value))));
+            has_runs(&saved.folded, &Vec::from_iter(runs))
+        })
     }
 }
 
-/// A text and the encodings that have it.
-pub type EncodableText<'a> = (&'a str, EncodingSet);
-
-/// Returns whether saving `original` in an encoding that lacks one of its characters can give `saved`.
-pub fn can_lose_characters(original: EncodableText, saved: EncodableText) -> bool {
-    let lossy_bits = saved.1.0 & !original.1.0;
-    let (original, saved) = (original.0, saved.0);
-    // This rules out most pairs without an allocation.
-    let mut saved_bytes = saved.bytes();
-    let mut digits = original.bytes().filter(u8::is_ascii_digit);
-    if lossy_bits == 0 || !digits.all(|digit| saved_bytes.any(|it| it == digit)) {
-        return false;
+/// Returns the bit set of the encodings that are known to have `character`.
+fn get_encodings(character: char) -> u64 {
+    thread_local! {
+        /// The encoders of Chinese characters search their tables linearly.
+        static CACHE: RefCell<HashMap<char, u64>> = RefCell::default();
     }
-    let saved = fold_text(saved);
-    // Some programs compose accents before they encode.
-    [original.to_owned(), original.nfc().collect()].iter().any(|original| {
-        let compute_bits = |it: char| EncodingSet::compute_for(it.encode_utf8(&mut [0; 4])).0;
-        let characters: Vec<_> = original.chars().map(|it| (it, compute_bits(it))).collect();
-        let mut bits = (0..=list_encodings().count()).map(|index| lossy_bits & (1 << index));
-        bits.any(|bit| {
-            let runs = characters.split(|(_, bits)| bits & bit == 0);
-            let runs = runs.map(|run| fold_text(&String::from_iter(run.iter().map(|it| it.0))));
-            bit != 0 && has_runs(&saved, &Vec::from_iter(runs))
-        })
-    })
+    if character.is_ascii() {
+        return u64::MAX;
+    }
+    let compute_bits = || {
+        let text = character.to_string();
+        let encodings = list_encodings().zip(1..).filter(|(it, _)| !it.encode(&text).2);
+        let bits: u64 = encodings.map(|(_, index)| 1 << index).sum();
+        if CHINESE_NUMERALS.contains(character) { bits | UNLISTED_ENCODING } else { bits }
+    };
+    CACHE.with_borrow_mut(|cache| *cache.entry(character).or_insert_with(compute_bits))
+}
+
+fn compute_filter(characters: impl Iterator<Item = char>) -> u128 {
+    characters.fold(0, |filter, it| filter | 1 << (u32::from(it) % 127))
+}
+
+fn is_subsequence(mut characters: impl Iterator<Item = char>, text: &str) -> bool {
+    let mut rest = text.chars();
+    characters.all(|character| rest.any(|it| it == character))
 }
 
 /// Removes case, accents, white space and punctuation.

@@ -6,8 +6,9 @@
 //! character, and keeps its bytes.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     hash::{BuildHasher, RandomState},
+    sync::OnceLock,
 };
 
 use unicode_normalization::UnicodeNormalization;
@@ -16,7 +17,7 @@ use zledger_client::api::TransferRequest;
 use super::{
     earlier_debits::Debit,
     encodings::list_encoded_forms,
-    repertoires::{EncodingSet, can_lose_characters, fold_text},
+    repertoires::{EncodableText, fold_text},
 };
 
 /// A wrong decoder makes one character of each byte of a UTF-8 sequence.
@@ -42,8 +43,16 @@ pub struct SimilarRows<'a> {
     hasher: RandomState,
     /// The hash of a payment and a key, with the index of its row, in sorted order.
     entries: Vec<(u64, usize)>,
-    /// The hash of a payment, the encodings of a reference and the index of their row, in sorted order.
-    encoding_entries: Vec<(u64, EncodingSet, usize)>,
+    /// Sorted by the two hashes.
+    encoding_entries: Vec<EncodingEntry>,
+}
+
+struct EncodingEntry {
+    payment_hash: u64,
+    /// The hash of the reference's set of characters outside ASCII.
+    character_hash: u64,
+    index: usize,
+    text: OnceLock<Box<EncodableText>>,
 }
 
 impl<'a> SimilarRows<'a> {
@@ -64,11 +73,15 @@ impl<'a> SimilarRows<'a> {
                 keys.extend(list_encoded_forms(reference).into_iter().map(Key::Encoded));
             }
             entries.extend(keys.into_iter().map(|key| (hasher.hash_one((payment, key)), index)));
-            let encodings = EncodingSet::compute_for(reference);
-            encoding_entries.push((hasher.hash_one(payment), encodings, index));
+            encoding_entries.push(EncodingEntry {
+                payment_hash: hasher.hash_one(payment),
+                character_hash: hasher.hash_one(collect_non_ascii_characters(reference)),
+                index,
+                text: OnceLock::new(),
+            });
         }
         entries.sort_unstable();
-        encoding_entries.sort_unstable();
+        encoding_entries.sort_unstable_by_key(|it| (it.payment_hash, it.character_hash, it.index));
         Self { rows, distrusts_all_scripts, hasher, entries, encoding_entries }
     }
 
@@ -90,21 +103,21 @@ impl<'a> SimilarRows<'a> {
 
     fn find_lossy_save(&self, payment: Payment, reference: &str) -> Option<usize> {
         let (hash, entries) = (self.hasher.hash_one(payment), &self.encoding_entries);
-        let entries = &entries[entries.partition_point(|entry| entry.0 < hash)..];
-        let entries = &entries[..entries.partition_point(|entry| entry.0 == hash)];
-        if entries.is_empty() {
+        let entries = &entries[entries.partition_point(|it| it.payment_hash < hash)..];
+        let entries = &entries[..entries.partition_point(|it| it.payment_hash == hash)];
+        // Neither of two references with the same characters outside ASCII has lost one.
+        let hash = self.hasher.hash_one(collect_non_ascii_characters(reference));
+        let lower = &entries[..entries.partition_point(|it| it.character_hash < hash)];
+        let higher = &entries[entries.partition_point(|it| it.character_hash <= hash)..];
+        if lower.is_empty() && higher.is_empty() {
             return None;
         }
-        // Neither of two references with the same encodings can be a lossy save of the other.
-        let text = (reference, EncodingSet::compute_for(reference));
-        let lower = &entries[..entries.partition_point(|entry| entry.1 < text.1)];
-        let higher = &entries[entries.partition_point(|entry| entry.1 <= text.1)..];
-        lower.iter().chain(higher).find_map(|&(_, encodings, index)| {
-            let (row_payment, row_reference) = split_row(&self.rows[index]);
-            let row_text = (row_reference, encodings);
-            let is_save =
-                can_lose_characters(text, row_text) || can_lose_characters(row_text, text);
-            (is_save && row_payment == payment).then_some(index)
+        let text = EncodableText::new(reference);
+        lower.iter().chain(higher).find_map(|entry| {
+            let get_row = || split_row(&self.rows[entry.index]);
+            let row_text = entry.text.get_or_init(|| Box::new(EncodableText::new(get_row().1)));
+            let is_save = text.can_lose_characters(row_text) || row_text.can_lose_characters(&text);
+            (is_save && get_row().0 == payment).then_some(entry.index)
         })
     }
 
@@ -132,6 +145,10 @@ impl<'a> SimilarRows<'a> {
 
 fn split_row(row: &TransferRequest) -> (Payment<'_>, &str) {
     ([&row.debit_account, &row.credit_account, &row.amount], row.reference.as_deref().unwrap_or(""))
+}
+
+fn collect_non_ascii_characters(reference: &str) -> BTreeSet<char> {
+    reference.chars().filter(|it| !it.is_ascii()).collect()
 }
 
 fn are_similar(left: &str, right: &str, distrusts_all_scripts: bool) -> bool {
@@ -197,26 +214,76 @@ mod tests {
 
     use super::*;
 
-    /// Returns whether a row with the reference `row` is found for a debit with the reference `debit`.
-    fn is_found(row: &str, debit: &str) -> bool {
-        let rows = [TransferRequest {
+    fn create_row(reference: &str) -> TransferRequest {
+        TransferRequest {
             id: Default::default(),
             debit_account: "sg:1:1".into(),
             credit_account: "sg:1:2".into(),
             amount: "1".into(),
             currency: "JPY".into(),
-            reference: Some(row.into()),
+            reference: Some(reference.into()),
             deadline: None,
-        }];
-        let debit = Debit {
+        }
+    }
+
+    fn create_debit(reference: &str) -> Debit {
+        Debit {
             id: Default::default(),
             time: Default::default(),
             payer: "sg:1:1".into(),
             payee: "sg:1:2".into(),
             amount: "1".into(),
-            reference: Some(debit.into()),
-        };
-        SimilarRows::new(&rows, 0..1, false).find_row(&debit).is_some()
+            reference: Some(reference.into()),
+        }
+    }
+
+    /// Returns whether a row with the reference `row` is found for a debit with the reference `debit`.
+    fn is_found(row: &str, debit: &str) -> bool {
+        SimilarRows::new(&[create_row(row)], 0..1, false).find_row(&create_debit(debit)).is_some()
+    }
+
+    #[test]
+    fn character_can_be_lost_in_an_unlisted_encoding() {
+        for (original, saved) in [
+            ("三月工资 王喆", "三月工资 王"),
+            ("工资 朱镕基", "工资 朱基"),
+            ("工资 朱镕基", "工资 朱Rong基"),
+            ("급여 김샾", "급여 김"),
+            ("給与振込 髙橋様", "給与振込 橋様"),
+            ("給与振込 髙橋①", "給与振込 ?橋(1)"),
+        ] {
+            assert!(
+                is_found(original, saved) && is_found(saved, original),
+                "{original} as {saved}"
+            );
+        }
+    }
+
+    /// Strict Shift JIS lacks `髙`, and every listed encoding that has the saved text has it.
+    #[test]
+    #[should_panic(expected = "the variant character is not recognized")]
+    fn character_can_become_its_variant_in_an_unlisted_encoding() {
+        assert!(
+            is_found("給与振込 髙橋様", "給与振込 高橋様"),
+            "the variant character is not recognized"
+        );
+    }
+
+    #[test]
+    fn monthly_files_with_chinese_names_differ() {
+        let mut names = Vec::new();
+        for first in "王李张刘陈杨黄赵吴周徐孙马朱胡郭何高林罗".chars() {
+            for second in "伟芳娜敏静丽强磊军洋".chars() {
+                names.extend(
+                    "明华平红文杰勇艳涛超".chars().map(|it| format!("{first}{second}{it}")),
+                );
+            }
+        }
+        let rows = Vec::from_iter(names.iter().map(|it| create_row(&format!("四月年金 {it}"))));
+        let index = SimilarRows::new(&rows, 0..rows.len(), false);
+        for name in &names {
+            assert_eq!(index.find_row(&create_debit(&format!("三月年金 {name}"))), None, "{name}");
+        }
     }
 
     #[test]
@@ -274,6 +341,11 @@ mod tests {
             ("Аренда март", "Аренда июнь"),
             ("Rent? A", "Rent? B"),
             ("十一月工资", "一月工资"),
+            ("十二月工资", "十月工资"),
+            ("１２月給与", "２月給与"),
+            ("給与①", "給与②"),
+            ("Зарплата март", "Зарплата май"),
+            ("급여 김민수", "급여 김민지"),
             ("３月給与", "４月給与"),
             ("Счёт 1", "Счёт 11"),
             ("Счёт 12", "Schet 13"),
