@@ -19,6 +19,7 @@ character in GB2312, EUC-KR or strict Shift JIS was paid again. Now a character 
 can become ASCII, a symbol or nothing, whatever the encoding is. Only numerals are exempt. The list still decides
 whether another letter outside ASCII is a replacement. Also, each pair of references was encoded anew, so
 2,000 equal fees with Chinese names took minutes. Now each character is encoded once, and bit masks rule out most pairs.
+The first rule skips pairs in which neither reference has a Latin letter outside ASCII or a symbol.
 
 A file that was cut inside its last reference was paid again too. That stays: it equals a
 valid file with another reference ([bug 22](bug-022-import-malformed-cells.md)).

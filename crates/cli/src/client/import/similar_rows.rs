@@ -30,9 +30,32 @@ type Payment<'a> = [&'a str; 3];
 #[derive(Hash)]
 enum Key {
     Folded(String),
-    Digits { digits: String, is_ascii: bool },
+    Digits { digits: String, class: ReferenceClass },
     NotAscii,
     Encoded(Vec<u8>),
+}
+
+/// Two references of one class other than `Other` are similar only if they fold to the same text.
+#[derive(Clone, Copy, Hash, PartialEq)]
+enum ReferenceClass {
+    Ascii,
+    /// Not ASCII, and without a character that can be a replacement.
+    WithoutReplacement,
+    Other,
+}
+
+impl ReferenceClass {
+    fn compute_for(reference: &str, distrusts_all_scripts: bool) -> Self {
+        if reference.is_ascii() {
+            Self::Ascii
+        } else if distrusts_all_scripts
+            || list_significant_characters(reference).into_iter().any(is_latin_or_symbol)
+        {
+            Self::Other
+        } else {
+            Self::WithoutReplacement
+        }
+    }
 }
 
 /// An index of some of a file's rows.
@@ -65,10 +88,11 @@ impl<'a> SimilarRows<'a> {
         let mut encoding_entries = Vec::new();
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
-            let (digits, is_ascii) = (list_digits(reference), reference.is_ascii());
-            let keys = [Key::Folded(fold_reference(reference)), Key::Digits { digits, is_ascii }];
-            let mut keys = Vec::from(keys);
-            if !is_ascii {
+            let digits = list_digits(reference);
+            let class = ReferenceClass::compute_for(reference, distrusts_all_scripts);
+            let mut keys =
+                vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
+            if class != ReferenceClass::Ascii {
                 keys.push(Key::NotAscii);
                 keys.extend(list_encoded_forms(reference).into_iter().map(Key::Encoded));
             }
@@ -89,10 +113,13 @@ impl<'a> SimilarRows<'a> {
     pub fn find_row(&self, debit: &Debit) -> Option<usize> {
         let payment: Payment = [&debit.payer, &debit.payee, &debit.amount];
         let reference = debit.reference.as_deref().unwrap_or("");
-        let build_key = |is_ascii| Key::Digits { digits: list_digits(reference), is_ascii };
-        // Two ASCII references are similar only if they fold to the same text.
-        let keys = [Key::Folded(fold_reference(reference)), build_key(false)];
-        let keys = keys.into_iter().chain((!reference.is_ascii()).then(|| build_key(true)));
+        let own_class = ReferenceClass::compute_for(reference, self.distrusts_all_scripts);
+        let classes =
+            [ReferenceClass::Other, ReferenceClass::WithoutReplacement, ReferenceClass::Ascii];
+        let digit_keys = (classes.into_iter())
+            .filter(|&class| class == ReferenceClass::Other || class != own_class)
+            .map(|class| Key::Digits { digits: list_digits(reference), class });
+        let keys = [Key::Folded(fold_reference(reference))].into_iter().chain(digit_keys);
         let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
         let similar =
             candidates.find(|(_, it)| are_similar(reference, it, self.distrusts_all_scripts));
