@@ -8,6 +8,8 @@
 
 **Fix.** Rule 8 of "Verifying a transfer proof". The Go verifier returns `MayOmitEnding` with the status.
 
-**Test.** The vectors "skipped hold" and "hold behind a skipped one", which both verifiers check.
+**Test.** The vectors "skipped hold" and "hold behind a skipped one", which both verifiers check. With the rule
+removed from `verifyProof`, `TestTransferProofVectors/hold_behind_a_skipped_one` fails with "the status is {held false},
+expected {held true}", and with it the test passes.
 
 **Cost.** None.

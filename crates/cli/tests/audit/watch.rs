@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
+use zledger_audit::{WatchState, Witness, decode_evidence};
 use zledger_client::api::Uuid;
 use zledger_config::{ClusterFile, write_json};
+use zledger_merkle::compute_tree_head;
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -20,26 +22,61 @@ fn run_watch(servers: &Servers, options: &str) -> Run {
     )
 }
 
-/// Requires findings, and that the state file keeps its checkpoint and the pins of `regions`,
-/// unless only a replica's alarm names them. Then restores the other regions' pins.
+/// Requires findings about `regions`, which keep their pins. See [`expect_round`].
 #[track_caller]
 fn expect_findings(servers: &Servers, regions: &[&str], kind: &str, text: &str) {
+    expect_round(servers, regions, |run| run.expect_findings(regions, kind, text));
+}
+
+/// Requires a finding about `region` from a replica's alarm, while all chains pass their checks.
+#[track_caller]
+fn expect_alarm_finding(servers: &Servers, region: &str, kind: &str, text: &str) {
+    expect_round(servers, &[], |run| run.expect_findings(&[region], kind, text));
+}
+
+/// Requires that a round with a finding changes nothing in the state file but the pins of the
+/// regions outside `failed_regions`, which must be exactly on their chains, and that the next round
+/// has the same result. Then restores the file, so that the test can serve shorter chains.
+#[track_caller]
+fn expect_round(servers: &Servers, failed_regions: &[&str], check_run: impl Fn(Run)) {
     let path = servers.get_path("state");
-    let read_state = || zledger_config::read_json::<Value>(&path).unwrap_or_default();
-    let before = read_state();
-    run_watch(servers, "").expect_findings(regions, kind, text);
-    let after = read_state();
-    assert_eq!(after["last_checkpoint"], before["last_checkpoint"]);
-    let has_alarm = |region| (0..3).any(|it| !servers.lock_replica(region, it).alarms.is_empty());
-    if ![SG, FRA].into_iter().any(has_alarm) {
-        let list_pins = |state: &Value, region: &str| {
-            state["witnesses"][region].as_array().cloned().unwrap_or_default()
-        };
-        regions.iter().for_each(|it| assert_eq!(list_pins(&after, it), list_pins(&before, it)));
+    let saved = fs::read(&path).ok();
+    if saved.is_none() {
+        let genesis = create_genesis(1);
+        WatchState::new(&genesis).save(&path, &genesis).unwrap();
     }
-    match before {
-        Value::Null => _ = fs::remove_file(&path),
-        before => write_json(&path, &before).unwrap(),
+    let before: Value = zledger_config::read_json(&path).unwrap();
+    let restore_state = || match &saved {
+        Some(bytes) => fs::write(&path, bytes).unwrap(),
+        None => fs::remove_file(&path).unwrap(),
+    };
+    restore_state();
+    for _ in 0..2 {
+        check_run(run_watch(servers, ""));
+        if failed_regions == NAMES {
+            assert_eq!(fs::read(&path).ok(), saved);
+        }
+        let mut after: Value = zledger_config::read_json(&path).unwrap();
+        for (index, name) in (0..).zip(NAMES).filter(|it| !failed_regions.contains(&it.1)) {
+            let pins = &mut after["witnesses"][name];
+            expect_current_pins(&servers.lock_replica(RegionId(index), 0).chain, pins);
+            *pins = before["witnesses"][name].clone();
+        }
+        assert_eq!(after, before);
+    }
+    restore_state();
+}
+
+/// Requires that each of `pins` is a prefix of `chain`, and that the highest is all of it.
+#[track_caller]
+fn expect_current_pins(chain: &Chain, pins: &Value) {
+    let decode_pin = |it: &Value| decode_evidence::<Witness>(it.as_str().unwrap()).unwrap();
+    let pins = Vec::from_iter(pins.as_array().unwrap().iter().map(decode_pin));
+    for name in [AuditTree::Blocks, AuditTree::Checkpoints] {
+        let (tree, claims) =
+            (chain.build_tree(name), pins.iter().filter_map(|it| it.get_tree(name)));
+        assert_eq!(claims.clone().max_by_key(|it| it.size), Some(tree.head()));
+        claims.for_each(|it| assert_eq!(compute_tree_head(&tree, it.size), Ok(it)));
     }
 }
 
@@ -289,11 +326,11 @@ fn alarm_convicts_the_accused_only_with_valid_evidence() {
         write_json(&servers.get_path("alarm"), &status.alarms[0]).unwrap();
     };
     raise_alarm(get_head(execute_rounds(7)));
-    expect_findings(&servers, &["fra"], "invalid_reply", "an alarm from replica 1");
+    expect_alarm_finding(&servers, "fra", "invalid_reply", "an alarm from replica 1");
     servers.verify_evidence("alarm").expect_error("does not prove an alarm");
 
     raise_alarm(get_head(execute_forked_rounds(create_genesis(1), 6)));
-    expect_findings(&servers, &["sg"], "fork", "cannot be on one chain");
+    expect_alarm_finding(&servers, "sg", "fork", "cannot be on one chain");
     servers.verify_evidence("alarm").expect_findings(&["sg"], "fork", "");
 
     let alarm = fs::read_to_string(servers.get_path("alarm")).unwrap();
@@ -308,13 +345,13 @@ fn alarm_that_only_its_finder_can_check_does_not_convict_the_finder() {
     let evidence = vec![execute_rounds(6)[0].head.clone().unwrap()];
     let alarm = Alarm { region: SG, kind: AlarmKind::InvalidHead, evidence, proof: None };
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm)];
-    expect_findings(&servers, &["sg"], "alarm", "either region may be at fault");
+    expect_alarm_finding(&servers, "sg", "alarm", "either region may be at fault");
 
     let alarm = Alarm { region: FRA, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm.clone())];
-    expect_findings(&servers, &["fra"], "alarm", "lost a member set");
+    expect_alarm_finding(&servers, "fra", "alarm", "lost a member set");
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(Alarm { region: SG, ..alarm })];
-    expect_findings(&servers, &["sg"], "alarm", "fra reports that the region admitted");
+    expect_alarm_finding(&servers, "sg", "alarm", "fra reports that the region admitted");
 }
 
 #[test]
