@@ -17,4 +17,4 @@ diverged chains separately. `watch` advances the pins of the regions that passed
 `alarm_about_one_region_does_not_hide_a_wrong_credit_between_the_others`.
 
 **Cost.** A round with a finding now writes the state file. It pins no checkpoint, so after a permanent alarm each
-run verifies all checkpoints since then. If a region's blocks fail by themselves, `replay` still compares no regions.
+run verifies all checkpoints since then.

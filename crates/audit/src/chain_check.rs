@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::anyhow;
 use futures_util::future::join_all;
 use zledger_types::{Genesis, Receipt, RegionId};
 
 use crate::remote::Remote;
-use crate::{Cluster, Failure, SavedReply, Witness};
+use crate::{Cluster, Failure, Finding, SavedReply, Witness};
 
 /// An unreachable region that has no receipt in the input delays the check by this long.
 const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
@@ -18,50 +18,51 @@ pub struct ChainCheck<'a> {
     cluster: &'a Cluster,
     /// The regions that have served their member sets.
     updated_regions: BTreeSet<RegionId>,
-    /// The regions that did not answer, with the cause. They are not asked again.
+    /// The regions that did not answer or have a finding, with the cause. They are not asked again.
     unchecked_regions: BTreeMap<RegionId, String>,
+    /// The first finding about member sets. It is permanent, so it ends only the check of its region.
+    member_set_finding: Option<Box<Finding>>,
 }
 
 impl<'a> ChainCheck<'a> {
     /// Returns a check that has asked no region yet.
     pub fn new(cluster: &'a Cluster) -> Self {
-        Self { cluster, updated_regions: BTreeSet::new(), unchecked_regions: BTreeMap::new() }
+        let (updated_regions, unchecked_regions) = Default::default();
+        Self { cluster, updated_regions, unchecked_regions, member_set_finding: None }
     }
 
     /// Adds the member sets of every region that answers promptly to the cluster's trust root. One
     /// region can know a set that another has lost.
-    pub async fn start(cluster: &'a Cluster) -> Result<Self, Failure> {
+    pub async fn start(cluster: &'a Cluster) -> Self {
         let update_region = async |region| {
             let remote = cluster.get_region(region);
             let client =
                 remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
-            (region, Remote { client, ..remote }.update_member_sets().await)
+            (region, Remote { client, ..remote }.merge_member_sets().await)
         };
         let mut check = Self::new(cluster);
         for (region, result) in join_all(cluster.genesis.region_ids().map(update_region)).await {
-            match result {
-                Ok(()) => _ = check.updated_regions.insert(region),
-                Err(Failure::Incomplete(_)) => {}
-                Err(finding) => return Err(finding),
+            // `fetch_member_sets` asks again if the input has a receipt of the region.
+            if !matches!(result, Err(Failure::Incomplete(_))) {
+                check.record_member_sets(region, result);
             }
         }
-        Ok(check)
+        check
     }
 
     /// Waits for the member sets of the regions of `reply`, and returns whether they have arrived.
     /// Without them, its signatures are neither valid nor invalid.
-    pub async fn fetch_member_sets(&mut self, reply: &SavedReply) -> Result<bool, Failure> {
+    pub async fn fetch_member_sets(&mut self, reply: &SavedReply) -> bool {
         let genesis: &Genesis = &self.cluster.genesis;
         let regions =
             BTreeSet::from_iter(reply.list_regions().flat_map(|it| genesis.find_region(it)));
         for region in &regions - &self.updated_regions {
             if !self.unchecked_regions.contains_key(&region) {
-                let result = self.cluster.get_region(region).update_member_sets().await;
-                self.updated_regions.extend(result.is_ok().then_some(region));
-                self.record_result(region, self.cluster.explain_failure(region, result).await)?;
+                let result = self.cluster.get_region(region).merge_member_sets().await;
+                self.record_member_sets(region, self.cluster.explain_failure(region, result).await);
             }
         }
-        Ok(regions.is_subset(&self.updated_regions))
+        regions.iter().all(|it| !self.unchecked_regions.contains_key(it))
     }
 
     /// Checks that the present chain of each receipt's region contains the receipt's block, unless
@@ -83,11 +84,41 @@ impl<'a> ChainCheck<'a> {
         region.is_some_and(|region| !self.unchecked_regions.contains_key(&region))
     }
 
-    /// Fails if the receipts of a region were not checked.
-    pub fn require_completion(&self) -> anyhow::Result<()> {
+    /// Fails if there is a finding about member sets, or the receipts of a region were not checked.
+    pub fn require_completion(&self) -> Result<(), Failure> {
+        if let Some(finding) = &self.member_set_finding {
+            return Err(Failure::Finding(finding.clone()));
+        }
         let causes = Vec::from_iter(self.unchecked_regions.values().map(String::as_str));
-        ensure!(causes.is_empty(), "some receipts were not checked: {}", causes.join("; "));
-        Ok(())
+        match causes.is_empty() {
+            true => Ok(()),
+            false => Err(anyhow!("some receipts were not checked: {}", causes.join("; ")).into()),
+        }
+    }
+
+    /// Iterates over the names of the regions whose receipts are not checked.
+    pub fn list_unchecked(&self) -> impl Iterator<Item = &str> {
+        self.unchecked_regions.keys().map(|it| self.cluster.genesis.get_region_name(*it))
+    }
+
+    /// `result` is that of [`Remote::merge_member_sets`] for `source`.
+    fn record_member_sets(&mut self, source: RegionId, result: Result<Option<Finding>, Failure>) {
+        let (region, finding) = match result {
+            Ok(fork) => {
+                self.updated_regions.insert(source);
+                let Some(fork) = fork else { return };
+                let region =
+                    fork.region.as_ref().and_then(|it| self.cluster.genesis.find_region(it));
+                (region.unwrap_or(source), Box::new(fork))
+            }
+            Err(Failure::Finding(finding)) => (source, finding),
+            Err(Failure::Incomplete(cause)) => {
+                self.unchecked_regions.insert(source, format!("{cause:#}"));
+                return;
+            }
+        };
+        self.unchecked_regions.insert(region, finding.to_string());
+        self.member_set_finding.get_or_insert(finding);
     }
 
     fn record_result(

@@ -69,8 +69,18 @@ impl Cluster {
         region: RegionId,
         result: Result<T, Failure>,
     ) -> Result<T, Failure> {
+        self.explain_by_alarms(region, &self.replicas[region.index()], result).await
+    }
+
+    /// Replaces an incomplete `result` by an alarm of `reporters` about `region`, if there is one.
+    pub(crate) async fn explain_by_alarms<T>(
+        &self,
+        region: RegionId,
+        reporters: impl IntoIterator<Item = &Remote>,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
         let Err(failure @ Failure::Incomplete(_)) = result else { return result };
-        let alarms = Self::read_alarms(&self.replicas[region.index()]).await.findings;
+        let alarms = Self::read_alarms(reporters).await.findings;
         let name = get_region_name(&self.genesis, region);
         let alarm = alarms.into_iter().find(|it| it.region.as_deref() == Some(name));
         Err(alarm.map_or(failure, Failure::from))

@@ -35,7 +35,7 @@ pub use cluster::Cluster;
 pub use document::parse_document;
 pub use error::AuditError;
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
-pub use export::{Manifest, RegionExport, export_history};
+pub use export::{ExportReport, Manifest, Omission, RegionExport, export_history};
 pub use finding::{Failure, Finding, FindingKind};
 pub use members::add_member_sets;
 pub use proof::{ProvenTransfer, verify_proof_document};

@@ -127,7 +127,8 @@ impl Remote {
         if alarms.is_empty() {
             return Vec::new();
         }
-        let (has_member_sets, fork) = match self.update_member_sets().await {
+        let (has_member_sets, fork) = match self.merge_member_sets().await {
+            Ok(Some(fork)) => (false, Some(fork)),
             Err(Failure::Finding(fork)) => (false, Some(*fork)),
             result => (result.is_ok(), None),
         };
@@ -170,13 +171,8 @@ impl Remote {
         Finding::unattributed(FindingKind::Alarm, detail)
     }
 
-    /// Adds the member sets that verify all that the region has signed so far.
-    pub async fn update_member_sets(&self) -> Result<(), Failure> {
-        self.merge_member_sets().await?.map_or(Ok(()), |fork| Err(fork.into()))
-    }
-
-    /// Like [`Self::update_member_sets`], but returns a fork of another region's sets, which does
-    /// not prevent the verification of this region.
+    /// Adds the member sets that verify all that the region has signed so far. Returns a fork of
+    /// another region's sets, which does not prevent the verification of this region.
     pub async fn merge_member_sets(&self) -> Result<Option<Finding>, Failure> {
         let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
         let mut forks = BTreeMap::new();
@@ -217,6 +213,15 @@ impl Remote {
                 true => self.reject_reply(subject, cause),
                 false => self.describe_foreign_reply(subject, cause).into(),
             }
+        })
+    }
+
+    /// Verifies `witness` again, with the member sets that all regions have supplied since. A region
+    /// that lost a set, or a host that kept a retired key, does not supply that set.
+    pub fn check_current_key(&self, witness: &Witness) -> Result<(), Failure> {
+        witness.verify(&self.genesis).map_err(|cause| {
+            let cause = format!("its key is retired at that height: {cause}");
+            self.reject_reply(witness.describe(), cause)
         })
     }
 

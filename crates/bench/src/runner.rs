@@ -75,7 +75,7 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     };
     // The keys of an existing cluster may have changed, before or during the run.
     let cluster = runner.audit.cluster.clone();
-    let update = zledger_audit::ChainCheck::start(&cluster).await.map(drop);
+    let update = zledger_audit::ChainCheck::start(&cluster).await.require_completion();
     let genesis = cluster.genesis().clone();
     let record = runner
         .build_record(result.and(update.map_err(|failure| anyhow::anyhow!("{failure:#}"))))

@@ -146,7 +146,8 @@ fn encode_files(genesis: &Genesis, histories: &[RegionHistory]) -> Vec<(String, 
         });
         files.push((format!("{}.blocks", region.name), bytes));
     }
-    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets: Vec::new() };
+    let (member_sets, omissions) = Default::default();
+    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions };
     files.insert(0, ("manifest.json".into(), serde_json::to_vec(&manifest).unwrap()));
     files
 }

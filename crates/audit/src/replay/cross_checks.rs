@@ -1,8 +1,9 @@
-//! The checks that compare regions, once each has passed by itself.
+//! The checks that compare the regions whose blocks have passed by themselves.
 //!
 //! Heads come first. Once all regions agree on each other's certified heads, a transfer that
 //! differs between two of them is the fault of the one that received it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::checkpoints::{CheckpointChain, HeadFaults};
 use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
-use crate::{Evidence, Failure, Finding, FindingKind, Witness};
+use crate::{Evidence, Failure, Finding, FindingKind, Manifest, Witness};
 
 /// The transfers from one region to another: `sent = released + refunded + open`.
 #[derive(Clone, Debug, Serialize)]
@@ -40,13 +41,43 @@ pub struct ChannelReport {
 
 pub struct CrossChecks<'a> {
     pub genesis: &'a Genesis,
+    pub manifest: &'a Manifest,
+    /// The regions whose blocks have passed by themselves.
     pub regions: &'a [RegionReplay],
+    /// The regions with two chains of member sets, of which `genesis` has one.
+    pub forked_regions: BTreeSet<RegionId>,
 }
 
 impl CrossChecks<'_> {
+    pub fn list_replayed(&self) -> impl Iterator<Item = RegionId> {
+        self.regions.iter().map(|it| it.state.machine.region)
+    }
+
+    /// Returns whether `region` was replayed up to the same export as the others.
+    pub fn is_current(&self, region: RegionId) -> bool {
+        self.find_replay(region).is_some() && !self.manifest.is_omitted(region)
+    }
+
+    /// Describes what is not checked of a `region` that is accused or not current.
+    pub fn describe_unchecked(&self, region: RegionId) -> String {
+        let name = get_region_name(self.genesis, region);
+        match self.find_replay(region).map(|it| it.state.export.height) {
+            None => format!("the blocks, heads and channels of {name}"),
+            Some(height) if !self.is_current(region) => {
+                format!("the blocks and heads of {name} above height {height}, and its channels")
+            }
+            Some(_) if self.forked_regions.contains(&region) => {
+                format!("the heads and channels of {name}")
+            }
+            Some(_) => format!("the channels of {name}"),
+        }
+    }
+
     /// Returns a finding for each alarm that `recorder` recorded.
     pub fn check_alarms(&self, recorder: RegionId) -> impl Iterator<Item = Finding> {
-        self.regions[recorder.index()].state.machine.alarms.iter().map(move |alarm| {
+        let alarms = self.get_replay(recorder).state.machine.alarms.iter();
+        // Evidence with the keys of the other side of a fork cannot be verified.
+        alarms.filter(|it| !self.forked_regions.contains(&it.region)).map(move |alarm| {
             let cause = "it recorded an alarm that proves nothing";
             Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
                 .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm))
@@ -58,7 +89,7 @@ impl CrossChecks<'_> {
 
     /// Checks the heads of other regions that `recorder` recorded, and adds to `findings`.
     pub fn check_records(&self, recorder: RegionId, findings: &mut Vec<Finding>) -> io::Result<()> {
-        self.regions[recorder.index()].spill.recorded_heads.read_values().try_for_each(|record| {
+        self.get_replay(recorder).spill.recorded_heads.read_values().try_for_each(|record| {
             let (height, certified) = record?;
             self.check_new_head(recorder, height, &certified, findings)
         })
@@ -74,7 +105,9 @@ impl CrossChecks<'_> {
         let mut head_faults = HeadFaults::new();
         let result = self.follow_checkpoints(regions, findings, &mut head_faults);
         for (region, finding) in head_faults {
-            if !self.is_accused(region, findings) {
+            // The keys of a region that is not current may be unknown.
+            let is_certain = self.is_current(region) || finding.evidence.is_some();
+            if is_certain && !self.is_accused(region, findings) {
                 merge_finding(findings, finding);
             }
         }
@@ -82,8 +115,19 @@ impl CrossChecks<'_> {
     }
 
     pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {
-        region.index() < self.regions.len()
-            && findings.iter().any(|it| it.accuses_region(self.genesis, region))
+        self.is_known(region) && findings.iter().any(|it| it.accuses_region(self.genesis, region))
+    }
+
+    fn is_known(&self, region: RegionId) -> bool {
+        region.index() < self.genesis.regions().len()
+    }
+
+    fn find_replay(&self, region: RegionId) -> Option<&RegionReplay> {
+        self.regions.iter().find(|it| it.state.machine.region == region)
+    }
+
+    fn get_replay(&self, region: RegionId) -> &RegionReplay {
+        self.find_replay(region).expect("only a replayed region is checked")
     }
 
     fn follow_checkpoints(
@@ -92,7 +136,7 @@ impl CrossChecks<'_> {
         findings: &mut Vec<Finding>,
         head_faults: &mut HeadFaults,
     ) -> Result<TreeHead, Failure> {
-        let files = regions.iter().map(|region| &self.regions[region.index()].spill.checkpoints);
+        let files = regions.iter().map(|region| &self.get_replay(*region).spill.checkpoints);
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
         let mut chain = CheckpointChain::default();
@@ -127,8 +171,7 @@ impl CrossChecks<'_> {
         source: RegionId,
         destination: RegionId,
     ) -> Result<ChannelReport, Failure> {
-        let (sender, receiver) =
-            (&self.regions[source.index()], &self.regions[destination.index()]);
+        let (sender, receiver) = (self.get_replay(source), self.get_replay(destination));
         let (channel, files) = (
             &sender.state.machine.channels[destination.index()],
             &sender.spill.channels[destination.index()],
@@ -199,15 +242,20 @@ impl CrossChecks<'_> {
         certified: &Arc<CertifiedHead>,
     ) -> io::Result<Option<Finding>> {
         let (origin, height) = (certified.head.region, certified.head.height());
-        let has_head = match self.regions.get(origin.index()) {
+        let has_head = match self.find_replay(origin) {
             Some(replay) => replay.spill.has_head(&certified.head)?,
-            None => Some(false),
+            None => None,
         };
-        if has_head == Some(true) {
+        // The export lacks the later blocks of such a region, and may lack its keys.
+        let is_partial = self.is_known(origin) && !self.is_current(origin);
+        if has_head == Some(true) || (is_partial && has_head.is_none()) {
             return Ok(None);
         }
         // An honest `recorder` accepts retired keys until it knows the set that retires them.
         if let Err(cause) = certified.verify_as_evidence(self.genesis) {
+            if is_partial {
+                return Ok(None);
+            }
             let detail = format!("block {recorded_at} has an uncertified head: {cause}");
             return Ok(Some(Finding::new(
                 self.genesis,
@@ -218,7 +266,7 @@ impl CrossChecks<'_> {
         }
         let (kind, cause) = match has_head {
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
-            None if recorded_at > self.regions[recorder.index()].state.export.start_height => {
+            None if recorded_at > self.get_replay(recorder).state.export.start_height => {
                 return Ok(None);
             }
             None => (FindingKind::Rollback, "its chain ends before that"),
@@ -228,7 +276,7 @@ impl CrossChecks<'_> {
             "block {recorded_at} of {recorder} has its certified head at height {height}, but {cause}"
         );
         // A rollback has no evidence, because the export's statement is not bound to the head.
-        let (replay, witness) = (&self.regions[origin.index()], Witness::Head(certified.clone()));
+        let (replay, witness) = (self.get_replay(origin), Witness::Head(certified.clone()));
         let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, witness)?;
         Ok(Some(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }))
     }
@@ -239,7 +287,7 @@ impl CrossChecks<'_> {
         region: RegionId,
         other: RegionId,
     ) -> io::Result<Finding> {
-        let mut replays = [region, other].map(|region| &self.regions[region.index()]);
+        let mut replays = [region, other].map(|region| self.get_replay(region));
         replays.sort_by_key(|replay| replay.statement.statement.checkpoints.size);
         let witness = Witness::Statement(replays[0].statement);
         let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, witness)?;

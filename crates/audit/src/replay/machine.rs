@@ -315,7 +315,6 @@ impl Machine {
                 require_rule(self.membership.record_set(endorsed).is_some(), || {
                     "the member set is not the next one, or is not endorsed".into()
                 })?;
-                genesis.add_member_set(endorsed).map_err(|error| Fault::Rule(error.to_string()))?;
             }
             Control::SetLinkState(peer, state) => {
                 let peer = self.require_peer(*peer)?;

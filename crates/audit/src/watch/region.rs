@@ -32,15 +32,9 @@ impl Observation<'_> {
         head.into_iter().chain([Witness::Statement(statement)]).collect()
     }
 
-    /// Verifies the signatures again, with the member sets that all regions have supplied since.
-    /// A region that lost a set, or a host that kept a retired key, does not supply that set.
+    /// See [`Remote::check_current_key`].
     pub fn check_current_keys(&self) -> Result<(), Failure> {
-        self.list_pins(self.statement).iter().try_for_each(|witness| {
-            witness.verify(&self.remote.genesis).map_err(|cause| {
-                let cause = format!("its key is retired at that height: {cause}");
-                self.remote.reject_reply(witness.describe(), cause)
-            })
-        })
+        self.list_pins(self.statement).iter().try_for_each(|it| self.remote.check_current_key(it))
     }
 }
 

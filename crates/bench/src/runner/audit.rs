@@ -94,7 +94,9 @@ impl Runner {
 
     async fn replay_history(&mut self) -> Result<()> {
         let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
-        export_history(&cluster, directory.path(), None, |_, _| {}).await?;
+        let export = export_history(&cluster, directory.path(), None, |_, _| {}).await;
+        export.findings.into_iter().for_each(|finding| self.record_finding(finding));
+        export.manifest?;
         let replay = move || {
             let options = ReplayOptions {
                 work_directory: directory.path().to_owned(),
@@ -132,11 +134,7 @@ impl Runner {
                 .with_context(|| format!("a receipt of {name} is invalid"))?;
             let saved_count = receipts.len();
             let mut check = ChainCheck::new(&cluster);
-            match check
-                .check_receipts(receipts)
-                .await
-                .and_then(|()| Ok(check.require_completion()?))
-            {
+            match check.check_receipts(receipts).await.and_then(|()| check.require_completion()) {
                 Ok(()) => receipt_count += saved_count,
                 Err(Failure::Finding(finding)) => self.record_finding(*finding),
                 Err(failure) => omission = Some(format!("{failure:#}")),

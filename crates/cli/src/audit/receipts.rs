@@ -137,7 +137,7 @@ impl Batch<'_> {
     async fn verify_reply(&mut self, json: &[u8]) -> Result<Option<Vec<ProvenEvent>>, Failure> {
         let reply: SavedReply = parse_document(json).context("expected a JSON reply")?;
         if let Some(chain) = &mut self.chain
-            && !chain.fetch_member_sets(&reply).await?
+            && !chain.fetch_member_sets(&reply).await
         {
             return Ok(None);
         }
@@ -236,7 +236,7 @@ async fn verify_file(
     let is_status_report = first_byte == b'<';
     let mut batch = Batch {
         verifier: ReplyVerifier::new(genesis),
-        chain: OptionFuture::from(cluster.map(ChainCheck::start)).await.transpose()?,
+        chain: OptionFuture::from(cluster.map(ChainCheck::start)).await,
         events: Vec::new(),
         summary: Summary { is_status_report, ..Summary::default() },
     };
@@ -259,6 +259,9 @@ async fn verify_file(
             break;
         }
     }
-    batch.chain.iter().try_for_each(ChainCheck::require_completion)?;
+    if let Some(chain) = &batch.chain {
+        chain.list_unchecked().for_each(|it| eprintln!("not checked: any receipts of {it}"));
+        chain.require_completion()?;
+    }
     Ok(batch.summary)
 }

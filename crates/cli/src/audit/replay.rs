@@ -67,10 +67,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         let mut document = json!(report);
         document["seconds"] = seconds.into();
         writeln!(output, "{document}")?;
-    } else if report.findings.is_empty() {
-        write_report(output, &report, seconds)?;
     } else {
-        report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"))?;
+        write_report(output, &report, seconds)?;
     }
     Ok(report.findings)
 }
@@ -110,6 +108,9 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             it.open_count,
             it.unmatched_count
         )?;
+    }
+    if !report.findings.is_empty() {
+        return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
     if report.has_unfinished_extension {

@@ -262,3 +262,21 @@ fn evidence_file_with_an_added_member_is_invalid() {
     write_json(&servers.get_path("evidence"), &document).unwrap();
     servers.verify_evidence("evidence").expect_error("`lost_amount` is unknown");
 }
+
+#[test]
+fn fork_of_member_sets_does_not_stop_the_check_of_another_region() {
+    let servers = start_with_receipts();
+    let mut chains = execute_rounds(8);
+    let lost_set = chains[1].retire_keys(30);
+    std::sync::Arc::make_mut(&mut chains[0].genesis).add_member_set(&lost_set).unwrap();
+    chains[1].rotate_keys(31);
+    servers.serve_chains(&chains);
+    let run = verify_receipts(&servers, "");
+    run.expect_findings(&["fra"], "fork", "two different successors");
+    assert_eq!(run.stdout.matches("sg:1:1").count(), 10, "{run:?}");
+    assert!(run.stderr.contains("not checked: any receipts of fra"), "{run:?}");
+
+    servers.serve_chains(&execute_rounds(5)[..1]);
+    servers.serve_chains(&[Chain { region: RegionId(2), ..chains[0].clone() }]);
+    verify_receipts(&servers, "").expect_findings(&["sg"], "rollback", "");
+}

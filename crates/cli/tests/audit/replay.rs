@@ -6,13 +6,15 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use zledger_audit::{ReplayOptions, replay_export};
 use zledger_types::*;
 
 use crate::history::*;
-use crate::servers::{Run, Servers};
+use crate::servers::{Run, Served, Servers};
 use crate::watch::{create_fork_alarm, misdirect_last_url};
 
+const VA: RegionId = RegionId(2);
 const EXPORT: &str = "export --cluster cluster.json --output export";
 const REPLAY: &str = "replay export --trust-root trust-root.json";
 
@@ -148,17 +150,19 @@ fn rewrite_that_is_executed_and_signed_again_is_detected() {
     }
 }
 
+fn delay_last_checkpoint_of_fra(region: RegionId, round: u8, block: &mut Block) {
+    for command in &mut block.commands {
+        if let (FRA, 8, Command::Control(Control::WriteGlobalLog { entries, .. })) =
+            (region, round, command)
+        {
+            entries[0].proposal.as_mut().unwrap().time_ms += 1;
+        }
+    }
+}
+
 #[test]
 fn other_global_log_is_detected() {
-    let chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
-        for command in &mut block.commands {
-            if let (FRA, 8, Command::Control(Control::WriteGlobalLog { entries, .. })) =
-                (region, round, command)
-            {
-                entries[0].proposal.as_mut().unwrap().time_ms += 1;
-            }
-        }
-    });
+    let chains = execute_edited_rounds(create_genesis(1), 8, delay_last_checkpoint_of_fra);
     let servers = Servers::start(chains);
     servers.run_audit(EXPORT).expect_success();
     let kind = "diverged_checkpoints";
@@ -442,15 +446,17 @@ fn alarm_about_one_region_does_not_hide_the_rollback_of_another() {
     export_and_replay(chains).expect_mixed_findings(&["fra rollback", "sg fork"]);
 }
 
+fn credit_another_account_in_va(region: RegionId, round: u8, block: &mut Block) {
+    for command in &mut block.commands {
+        if let (VA, 5, Command::DeliverHolds(FRA, it)) = (region, round, command) {
+            it.transfers[0].credit_account = create_account_id(region, 1);
+        }
+    }
+}
+
 #[test]
 fn alarm_about_one_region_does_not_hide_a_wrong_credit_between_the_others() {
-    let chains = execute_rounds_with_alarm(|region, round, block| {
-        for command in &mut block.commands {
-            if let (RegionId(2), 5, Command::DeliverHolds(FRA, it)) = (region, round, command) {
-                it.transfers[0].credit_account = create_account_id(region, 1);
-            }
-        }
-    });
+    let chains = execute_rounds_with_alarm(credit_another_account_in_va);
     export_and_replay(chains).expect_mixed_findings(&["sg fork", "va rule_violation"]);
 }
 
@@ -471,30 +477,198 @@ fn execute_rounds_with_lost_member_set() -> Vec<Chain> {
     chains
 }
 
-/// Requires that `replay` reports the rollback of `fra` after an `export` with a finding about `sg`.
+/// Requires that exactly `regions` were replayed, that exactly `channels` were compared, and that
+/// the report lists exactly `unchecked`.
 #[track_caller]
-fn expect_replay_after_export_finding(chains: Vec<Chain>, kind: &str) {
-    let servers = Servers::start(chains);
-    servers.run_audit(EXPORT).expect_findings(&["sg"], kind, "");
-    let run = servers.run_audit(REPLAY);
-    assert!(
-        run.status == 3 && run.stderr.contains("rollback in region fra"),
-        "replay does not report the rollback of fra: {run:?}"
-    );
+fn expect_coverage(run: &Run, regions: &[&str], channels: &[&str], unchecked: &[&str]) {
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
+    assert_eq!(Vec::from_iter(report["regions"].as_object().unwrap().keys()), regions, "{run:?}");
+    let describe = |it: &Value| format!("{} {}", it["source"], it["destination"]).replace('"', "");
+    let actual = Vec::from_iter(report["channels"].as_array().unwrap().iter().map(describe));
+    assert_eq!(actual, channels, "{run:?}");
+    assert_eq!(report["unchecked"], json!(unchecked), "{run:?}");
 }
 
-/// Bug 216.
+/// Requires that all of `fra` and `va`, and nothing of `sg`, was checked.
+#[track_caller]
+fn expect_all_but_sg(run: &Run) {
+    let unchecked = ["the blocks, heads and channels of sg"];
+    expect_coverage(run, &["fra", "va"], &["fra va", "va fra"], &unchecked);
+    assert!(run.stdout.contains(r#""checkpoint":8,"#), "{run:?}");
+}
+
+/// Requires that `export` has a finding of `kind` about `sg`, and `replay` has `expected`.
+#[track_caller]
+fn expect_replay_after_export_finding(servers: &Servers, kind: &str, expected: &[&str]) -> Run {
+    servers.run_audit(&format!("{EXPORT} --timeout 2")).expect_findings(&["sg"], kind, "");
+    let run = servers.run_audit(REPLAY);
+    run.expect_mixed_findings(expected);
+    run
+}
+
 #[test]
-#[should_panic(expected = "replay does not report the rollback of fra")]
 fn fork_of_member_sets_does_not_prevent_the_replay_of_other_regions() {
     let mut chains = execute_rounds_with_lost_member_set();
     chains[0].rotate_keys(31);
-    expect_replay_after_export_finding(chains, "fork");
+    let servers = Servers::start(chains);
+    expect_replay_after_export_finding(&servers, "fork", &["fra rollback", "sg fork"]);
+    servers.serve_chains(&execute_rounds(8)[1..2]);
+    expect_all_but_sg(&expect_replay_after_export_finding(&servers, "fork", &["sg fork"]));
+    servers.verify_evidence("export/evidence.json").expect_findings(&["sg"], "fork", "successors");
+    let run = servers.run_audit_as_text(REPLAY);
+    assert!(run.stdout.contains("not checked: the blocks") && !run.stdout.contains("verified"));
 }
 
-/// Bug 216.
+/// The finding has no evidence, so `replay` only repeats what the manifest says.
 #[test]
-#[should_panic(expected = "replay does not report the rollback of fra")]
 fn lost_key_rotation_does_not_prevent_the_replay_of_other_regions() {
-    expect_replay_after_export_finding(execute_rounds_with_lost_member_set(), "invalid_reply");
+    let (servers, kind) = (Servers::start(execute_rounds_with_lost_member_set()), "invalid_reply");
+    expect_replay_after_export_finding(&servers, kind, &["fra rollback", "null invalid_reply"]);
+    servers.serve_chains(&execute_rounds(8)[1..2]);
+    let run = expect_replay_after_export_finding(&servers, kind, &["null invalid_reply"]);
+    run.expect_unattributed(1, kind, "the export omits sg");
+    expect_all_but_sg(&run);
+}
+
+/// Each of the other regions has recorded another successor, and no region serves either.
+#[test]
+fn fork_of_member_sets_in_the_blocks_accuses_only_their_signer() {
+    let chain = execute_rounds(1).remove(0);
+    let run = replay_edited(|region, round, block| {
+        if region != SG && round == 8 && !block.requests.is_empty() {
+            let endorsed = chain.retire_keys(100 + u64::from(region.0));
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed)));
+        }
+    });
+    run.expect_findings(&["sg"], "fork", "two different successors");
+    let unchecked = ["the heads and channels of sg"];
+    expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+}
+
+#[test]
+fn rolled_back_region_keeps_its_copy_while_the_others_are_extended() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    let copy = std::fs::read(servers.get_path("export/sg.blocks")).unwrap();
+    servers.serve_chains(&execute_rounds(8));
+    servers.serve_chains(&execute_rounds(3)[..1]);
+    for _ in 0..2 {
+        let run = expect_replay_after_export_finding(&servers, "rollback", &["sg rollback"]);
+        let unchecked = ["the blocks and heads of sg above height 16, and its channels"];
+        expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+        assert!(run.stdout.contains(r#""checkpoint":8,"#), "{run:?}");
+        assert_eq!(std::fs::read(servers.get_path("export/sg.blocks")).unwrap(), copy);
+    }
+    servers.serve_chains(&execute_rounds(8));
+    assert_eq!(servers.run_audit(EXPORT).expect_success()["version"], 1);
+    let report = servers.run_audit(REPLAY).expect_success();
+    assert_eq!(report["event_count"], count_events(&execute_rounds(8)));
+}
+
+/// Only a peer has the alarm, and `sg` serves no statement, or no more blocks.
+#[test]
+fn stopped_region_that_does_not_answer_does_not_prevent_the_export_of_others() {
+    let edits: [fn(&mut Served); 2] = [|it| it.has_quorum = false, |it| it.max_page_start = 22];
+    for edit in edits {
+        let servers = Servers::start(execute_rounds(8));
+        servers.edit_region(SG, edit);
+        servers.edit_region(VA, |served| served.alarms = vec![create_fork_alarm()]);
+        expect_all_but_sg(&expect_replay_after_export_finding(&servers, "fork", &["sg fork"]));
+    }
+}
+
+#[test]
+fn finding_during_an_extension_keeps_the_earlier_copy_and_the_later_statement() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(8));
+    servers.edit_region(SG, |served| served.max_page_start = 22);
+    servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region sg did not answer");
+    servers.serve_chains(&execute_rounds(6)[..1]);
+    for _ in 0..2 {
+        let run = expect_replay_after_export_finding(&servers, "rollback", &["sg rollback"]);
+        let unchecked = ["the blocks and heads of sg above height 16, and its channels"];
+        expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+    }
+}
+
+#[test]
+fn omission_in_an_edited_manifest_fails_the_replay_and_accuses_no_region() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(3)[..1]);
+    servers.run_audit(EXPORT).expect_findings(&["sg"], "rollback", "");
+    let path = servers.get_path("export/manifest.json");
+    let mut manifest: Value = zledger_config::read_json(&path).unwrap();
+    let mut omission = manifest["omissions"]["sg"].take();
+    let mut replay_with = |omission: &Value| {
+        manifest["omissions"] = json!({"va": omission});
+        zledger_config::write_json(&path, &manifest).unwrap();
+        servers.run_audit(REPLAY)
+    };
+    replay_with(&omission).expect_mixed_findings(&["sg rollback"]);
+    omission["evidence"]["region"] = "va".into();
+    replay_with(&omission).expect_error("the evidence for omitting va is invalid");
+    omission["evidence"].take();
+    replay_with(&omission).expect_unattributed(1, "rollback", "the export omits va");
+}
+
+#[test]
+fn export_with_another_trust_root_leaves_no_manifest() {
+    let servers = Servers::start(execute_rounds(2));
+    zledger_config::write_json(&servers.get_path("other"), &create_genesis(9)).unwrap();
+    let run = servers.run_audit(&format!("{EXPORT} --trust-root other"));
+    run.expect_unattributed(1, "invalid_reply", "of the same ledger");
+    servers.run_audit(EXPORT).expect_success();
+}
+
+#[test]
+fn regions_are_compared_although_the_blocks_of_another_fail() {
+    let replay_without_sg = |mut chains: Vec<Chain>| {
+        chains[0].blocks[4].events.pop();
+        export_and_replay(chains)
+    };
+    let run = replay_without_sg(execute_rounds(8));
+    run.expect_mixed_findings(&["sg hash_mismatch"]);
+    expect_all_but_sg(&run);
+
+    let mut chains = execute_rounds(8);
+    chains[1] = execute_rounds(6).remove(1);
+    replay_without_sg(chains).expect_mixed_findings(&["fra rollback", "sg hash_mismatch"]);
+    let chains = execute_edited_rounds(create_genesis(1), 8, credit_another_account_in_va);
+    replay_without_sg(chains).expect_mixed_findings(&["sg hash_mismatch", "va rule_violation"]);
+}
+
+#[test]
+fn retired_key_of_one_statement_does_not_hide_the_rollback_of_another_region() {
+    let endorsed = execute_rounds(1)[0].retire_keys(2);
+    let mut chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if (region, round) == (VA, 8) && !block.is_sealed {
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
+        }
+    });
+    chains[1] = execute_rounds(6).remove(1);
+    let run = export_and_replay(chains);
+    run.expect_mixed_findings(&["fra rollback"]);
+    assert!(run.stdout.contains("the statement of sg is signed with a retired key"), "{run:?}");
+}
+
+#[test]
+fn wrong_credit_does_not_hide_diverged_checkpoints() {
+    let run = replay_edited(|region, round, block| {
+        credit_another_account_in_va(region, round, block);
+        delay_last_checkpoint_of_fra(region, round, block);
+    });
+    run.expect_mixed_findings(&["null diverged_checkpoints", "va rule_violation"]);
+}
+
+#[test]
+fn unreadable_region_is_listed_next_to_a_finding() {
+    let servers = Servers::start(rewrite_events(REWRITES[0]));
+    servers.run_audit(EXPORT).expect_success();
+    std::fs::write(servers.get_path("export/va.blocks"), b"short").unwrap();
+    let run = servers.run_audit_as_text(REPLAY);
+    assert_eq!(run.status, 3, "{run:?}");
+    assert!(run.stdout.contains("va.blocks: the file has 5 bytes"), "{run:?}");
+    assert!(run.stdout.contains("not checked: the blocks, heads and channels of va"), "{run:?}");
 }

@@ -318,6 +318,44 @@ async fn restore_to_before_a_key_rotation_is_detected() {
     for command in [WATCH_PINNED, WATCH_UNPINNED] {
         fixture.assert_finding(&format!("{command} --timeout 2"), &["alarm"]).await;
     }
+    fixture.assert_finding(EXPORT, &["alarm"]).await;
+    fixture.assert_finding(REPLAY, &["alarm"]).await;
+}
+
+/// The host returns from a snapshot that has the old key too, so the region goes on signing.
+#[tokio::test]
+async fn lost_key_rotation_does_not_prevent_the_audit_of_other_regions() {
+    const ROTATE: &str = "admin rotate-key sg --cluster CLUSTER";
+    let (mut fixture, replica) = (Fixture::start(&REGIONS, 1).await, ReplicaName::new("sg", 0));
+    let key_path = fixture.cluster.load_config(&replica).signing_key;
+    let old_key = fs::read(&key_path).unwrap();
+    fixture.save_disks().await;
+    fixture.assert_success(ROTATE).await;
+    let height = fixture.send_transfers(&["sg:1:2"]).await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_no_finding().await;
+
+    fixture.cluster.kill_replicas(std::slice::from_ref(&replica)).await;
+    fs::write(&key_path, old_key).unwrap();
+    _ = fs::remove_file(key_path.with_file_name(format!("listing-{replica}.json")));
+    fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
+    for region in REGIONS {
+        fixture.wait_for_alarm(&ReplicaName::new(region, 0), &["rollback", "fork"]).await;
+    }
+    let kinds = ["rollback", "fork", "invalid_reply", "alarm"];
+    for released_count in 1..=3 {
+        match released_count {
+            2 => _ = fixture.assert_success(ROTATE).await,
+            3 => fs::remove_dir_all(fixture.directory.path().join("export")).unwrap(),
+            _ => {}
+        }
+        fixture.cluster.settle_transfer("fra:1:1", "va:1:1", 5).await;
+        fixture.assert_finding(EXPORT, &kinds).await;
+        fixture.assert_finding(REPLAY, &kinds).await;
+        let report: Value = serde_json::from_str(&fixture.run_command(REPLAY).await.1).unwrap();
+        assert_eq!(report["channels"][0]["source"], "fra");
+        assert_eq!(report["channels"][0]["released_count"], released_count);
+    }
 }
 
 /// The other region refuses that replica as a leader, and must still hear its heads.
