@@ -42,11 +42,23 @@ election at some seeds. The tests are the last three of `restore` in `crates/con
 
 **Cost and limits of the third fix.** A left-out learner of release 0.2 or a quarantined replica blocks the
 election until it is stopped or restored. A restored learner of that release is recognized by its term; the
-simulator showed the need. A learner that is down delays it by three election timeouts. A
-process that has not yet opened its `peer_address` cannot be told from one that is down. A replica that joined
+simulator showed the need. A replica that joined
 after the backup counts only once it is connected. A member that first hears of the first leader by its log's
 end still records a conflict, until it sees a leader or restarts.
 
-**Open.** If a learner that is down has the only copy of some blocks, the restored voters elect a leader without
-them, and the operator is not asked. The learner keeps its log. `restored_voters_wait_for_a_learner_that_is_down`
-is expected to fail.
+**Fourth fix.** Two ways were left. If a learner with the only copy of some blocks was down, the restored voters
+elected a leader, and asked for nothing. An election without a proven quorum now also needs the log's end of each
+learner, but only while the candidate's log ends with a restore. `waiting_for` names the learner. A restored voter
+is proven only by an attestation, so attesting a majority is the way on without it, as without a voter.
+
+And a replica opened its `peer_address` only after its data directory, so a slow start counted as down, and an
+attestation gave up its blocks. The port is now bound first. A peer counts as running from the TCP connection on,
+for as long as the handshake is pending, times out or refuses its key. Any other failure counts as down, because a
+proxy accepts connections for a dead replica too.
+
+The tests are `restored_voters_wait_for_a_learner_that_is_down` and the three after it, and
+`attested_majority_does_not_override_a_host_that_is_starting` on real processes.
+
+**Cost of the fourth fix.** A restore from a backup that lists a learner needs that learner, or attestations. Power
+cuts and failovers do not. A paused replica, or one with a refused key, now blocks an attested restore until it is
+stopped.

@@ -71,6 +71,15 @@ pub enum RejoinWait {
         /// How many more proven members would make them unnecessary.
         attestation_count: u8,
     },
+    /// This member's log is restored, so an election without a proven quorum needs every learner too.
+    Learners {
+        /// The learners that have not reported the end of their logs.
+        learners: MemberMask,
+        /// The voters that this member has not heard from recently.
+        voters: MemberMask,
+        /// How many more proven members would make them all unnecessary.
+        attestation_count: u8,
+    },
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member's log ends before the recorded member set at this index, which a leader must have.
@@ -108,6 +117,18 @@ impl fmt::Display for RejoinWait {
                  Resuming after a power cut); reachable: {reachable}",
                 Vec::from_iter(unreachable.iter())
             ),
+            Self::Learners { learners, voters, attestation_count } => {
+                write!(formatter, "waiting for learners {:?}", Vec::from_iter(learners.iter()))?;
+                if voters.count_members() > 0 {
+                    write!(formatter, " and voters {:?}", Vec::from_iter(voters.iter()))?;
+                }
+                write!(
+                    formatter,
+                    ", which may have blocks that the restored log lacks, to start; to give up those \
+                     blocks instead, attest {attestation_count} more restored voter(s) \
+                     (docs/backup.md, Restoring a region)"
+                )
+            }
             Self::RecordedSet(index) => write!(
                 formatter,
                 "waiting for a candidate with the member set of height {index}, which this host has \
@@ -122,8 +143,8 @@ impl fmt::Display for RejoinWait {
             Self::LogEnds(members) => write!(
                 formatter,
                 "waiting for the running replicas {:?} to report the end of their logs, which the \
-                 restored one may lack; if one is under repair or quarantined, stop them all, and \
-                 repeat the restore with every disk (docs/backup.md, Restoring a region)",
+                 restored one may lack; if one is under repair, quarantined or refused, stop them \
+                 all, and repeat the restore with every disk (docs/backup.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(

@@ -23,6 +23,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
@@ -55,6 +56,8 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An encoded message.
 type Frame = Queued<Vec<u8>>;
+/// A dialled connection after its handshake.
+type Connection = (client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity);
 
 /// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
 #[doc(hidden)]
@@ -146,6 +149,8 @@ struct Dialer {
     server_name: ServerName<'static>,
     connector: TlsConnector,
     frames: mpsc::UnboundedReceiver<Frame>,
+    /// The last value of [`NodeInput::PeerListening`].
+    is_listening: bool,
 }
 
 #[derive(Clone)]
@@ -199,6 +204,7 @@ impl PeerNetwork {
                     server_name,
                     connector: connector.clone(),
                     frames,
+                    is_listening: false,
                 });
             }
         }
@@ -229,9 +235,9 @@ impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         let mut has_logged_refusal = false;
         loop {
-            let address = self.wait_for_address().await;
+            let address = self.wait_for_address(&ports).await;
             let mut delay = RECONNECT_DELAY;
-            match timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
+            match self.dial_replica(address, &ports).await {
                 Ok(Ok((stream, version, peer))) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream, version, &peer, &ports).await;
@@ -242,7 +248,9 @@ impl Dialer {
                     }
                     delay = REFUSAL_DELAY;
                 }
-                _ => {}
+                Ok(Err(_)) => self.report_listening(false, &ports),
+                // The replica is starting or paused.
+                Err(_) => {}
             }
             while self.frames.try_recv().is_ok() {}
             let is_removed = self.directory.borrow().is_removed(self.own_replica)
@@ -251,6 +259,31 @@ impl Dialer {
                     .get_announced_sets()
                     .is_retired(self.region, self.own_replica);
             sleep(if is_removed { HANDSHAKE_TIMEOUT } else { delay }).await;
+        }
+    }
+
+    fn report_listening(&mut self, is_listening: bool, ports: &ServerPorts) {
+        if std::mem::replace(&mut self.is_listening, is_listening) != is_listening {
+            ports.send(NodeInput::PeerListening(self.replica, is_listening));
+        }
+    }
+
+    /// The outer error is the timeout of the handshake, after the port has accepted the connection.
+    async fn dial_replica(
+        &mut self,
+        address: SocketAddr,
+        ports: &ServerPorts,
+    ) -> Result<io::Result<Connection>, Elapsed> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(address)).await;
+        match stream.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(stream) => {
+                self.report_listening(true, ports);
+                timeout(HANDSHAKE_TIMEOUT, self.complete_handshake(stream)).await
+            }
+            Err(error) => {
+                self.report_listening(false, ports);
+                Ok(Err(error))
+            }
         }
     }
 
@@ -274,11 +307,12 @@ impl Dialer {
     }
 
     /// Drops the messages for the replica while it has no address.
-    async fn wait_for_address(&mut self) -> SocketAddr {
+    async fn wait_for_address(&mut self, ports: &ServerPorts) -> SocketAddr {
         loop {
             if let Some(address) = self.directory.borrow_and_update().get_address(self.replica) {
                 return address;
             }
+            self.report_listening(false, ports);
             tokio::select! {
                 Ok(()) = self.directory.changed() => {}
                 Some(_) = self.frames.recv() => {}
@@ -287,11 +321,7 @@ impl Dialer {
         }
     }
 
-    async fn connect(
-        &self,
-        address: SocketAddr,
-    ) -> io::Result<(client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity)> {
-        let stream = TcpStream::connect(address).await?;
+    async fn complete_handshake(&self, stream: TcpStream) -> io::Result<Connection> {
         configure_socket(&stream)?;
         let mut stream = self.connector.connect(self.server_name.clone(), stream).await?;
         let (version, certificate) = read_handshake(stream.get_ref().1)?;

@@ -52,6 +52,9 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     // A missing directory then gets the same instructions as an empty one.
     _ = std::fs::create_dir(&config.data_directory);
     let process = Process { config, genesis, signer, disk: open_disk(config)? };
+    // Opening a replica can take minutes, in which restored peers must not take it to be down.
+    let peer_listener = bind_peer_listener(config.peer_address)
+        .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
     let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &process.signer)?;
     crate::scheduling::set_core_split(config.shared_host);
     let runtime = create_runtime(config)?;
@@ -66,7 +69,8 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
     };
-    let (service, failures) = process.start_replica(replica, transports, &runtime)?;
+    let (service, failures) =
+        process.start_replica(replica, transports, peer_listener, &runtime)?;
     let result = runtime.block_on(process.serve_api(service, host, failures));
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
@@ -143,6 +147,7 @@ impl Process<'_> {
         &self,
         replica: Replica<ServerPorts>,
         transports: Transports,
+        peer_listener: std::net::TcpListener,
         runtime: &Runtime,
     ) -> anyhow::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
         let Transports { ports, receivers, peers, peer_network, wan, authenticator } = transports;
@@ -159,8 +164,6 @@ impl Process<'_> {
         };
         follower.start(runtime);
         crate::memory::start_monitor(replica.service.clone())?;
-        let peer_listener = std::net::TcpListener::bind(config.peer_address)
-            .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
         let (service, failures) =
             start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
         if let Err(error) =
@@ -230,6 +233,14 @@ impl Process<'_> {
         }
         Ok(Exit::Restart)
     }
+}
+
+fn bind_peer_listener(address: std::net::SocketAddr) -> io::Result<std::net::TcpListener> {
+    /// Until the replica is open, each peer leaves a connection in the backlog every 5 s.
+    const BACKLOG: i32 = 8192;
+    let listener = std::net::TcpListener::bind(address)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
 }
 
 fn bind_api_listener(address: std::net::SocketAddr) -> io::Result<TcpListener> {

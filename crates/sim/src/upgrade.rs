@@ -83,8 +83,10 @@ impl World {
         for peer in self.list_replicas(address.region) {
             let is_open = [address, peer].iter().all(|&it| self.machines[it].process.is_some());
             let version = is_open.then(|| self.get_common_version(address, peer));
-            self.route_effect(address, NodeInput::PeerVersion(peer.replica, version).into());
-            self.route_effect(peer, NodeInput::PeerVersion(address.replica, version).into());
+            for (local, remote) in [(address, peer.replica), (peer, address.replica)] {
+                self.route_effect(local, NodeInput::PeerVersion(remote, version).into());
+                self.route_effect(local, NodeInput::PeerListening(remote, is_open).into());
+            }
         }
     }
 

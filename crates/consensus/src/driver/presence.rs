@@ -49,8 +49,8 @@ impl<L: LogSource> Consensus<L> {
             Some(Contact { sender, last_tick: tick, is_superseded: true });
     }
 
-    /// Records whether the transport has a connection to `member`. It shows that the member runs,
-    /// also if that sends no message because its log is under repair or in quarantine.
+    /// Records whether `member` accepts the transport's connections. It then runs, also if it sends
+    /// no message because it is starting, or its log is under repair or in quarantine.
     pub fn set_connected(&mut self, member: u8, is_connected: bool) {
         self.connected_members = self.connected_members.without(member)
             | MemberMask::from_iter(is_connected.then_some(member));
@@ -126,6 +126,10 @@ impl<L: LogSource> Consensus<L> {
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_trust).collect();
         let attestation_count = self.count_missing_proven(get_trust);
+        let learners = self.list_uncompared_learners();
+        if learners.count_members() > 0 && attestation_count > 0 {
+            return RejoinWait::Learners { learners, voters: unreachable, attestation_count };
+        }
         if unreachable.count_members() > 0 && attestation_count > 0 {
             return RejoinWait::Voters { reachable, unreachable, attestation_count };
         }

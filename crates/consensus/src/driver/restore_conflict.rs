@@ -4,8 +4,9 @@
 //! entries which it would replace were never committed. Three rules keep such entries:
 //!
 //! - A restored member campaigns only once it has compared its log with that of every running
-//!   member, whatever its role and trust. If it lacks entries, it is behind, so that the unrestored
-//!   members can elect a leader if they are a quorum.
+//!   member, whatever its role and trust. Without a proven quorum, which here takes attestations, it
+//!   also waits for the members that are down. If it lacks entries, it is behind, so that the
+//!   unrestored members can elect a leader if they are a quorum.
 //! - A member that has such entries does not vote for the restored log.
 //! - It does not let a leader replace them, although it may not know them to be committed.
 
@@ -150,18 +151,26 @@ impl<L: LogSource> Consensus<L> {
     /// Returns the members that may be running, and whose logs this member's restored one may lack.
     /// A connected one may have joined after the backup.
     pub(super) fn list_uncompared_members(&self) -> MemberMask {
+        let members = self.list_required_voters()
+            | self.active_configuration.get_members()
+            | self.connected_members;
+        self.select_uncompared(members).iter().filter(|&it| self.may_be_running(it)).collect()
+    }
+
+    /// Returns the learners, running or not, whose logs this member's restored one may lack.
+    pub(super) fn list_uncompared_learners(&self) -> MemberMask {
+        self.select_uncompared(self.active_configuration.latest.learners)
+    }
+
+    fn select_uncompared(&self, members: MemberMask) -> MemberMask {
         if !self.ends_with_restore() {
             return MemberMask::default();
         }
         let is_uncompared = |&member: &u8| {
             let incarnation = self.election.restore.contained_peers.get(&member);
-            self.may_be_running(member)
-                && !self.presence.is_superseded(member)
+            !self.presence.is_superseded(member)
                 && incarnation != Some(&self.presence.get_incarnation(member))
         };
-        let members = self.list_required_voters()
-            | self.active_configuration.get_members()
-            | self.connected_members;
         members.without(self.config.member).iter().filter(is_uncompared).collect()
     }
 

@@ -6,7 +6,7 @@
 //!
 //! A voter refuses a candidate with an older log, so the newest log wins. A voter that is behind
 //! cannot lead, and is not waited for. The wait has no timeout, because a silent voter may have the
-//! only current disk.
+//! only current disk. After a restore, so may a learner.
 
 use bytes::Bytes;
 
@@ -44,7 +44,8 @@ impl<L: LogSource> Consensus<L> {
         let is_unanimous = self.list_required_voters().iter().all(|voter| {
             get_trust(voter).is_some() || self.get_reachable_trust(voter) == Some(Trust::Behind)
         });
-        (is_unanimous && self.count_missing(get_trust) == 0).then_some(PreVoteQuorum::AllVoters)
+        let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
+        (is_complete && self.count_missing(get_trust) == 0).then_some(PreVoteQuorum::AllVoters)
     }
 
     /// Like [`Self::count_missing`], but counts unverified members as behind.

@@ -157,8 +157,16 @@ fn attestation_does_not_override_a_connected_member_that_sends_no_message() {
     }
 }
 
-/// Restores the voters, and starts them beside a learner that has `later_count` further entries.
+/// Like [`restore_without_learner`], but starts the learner too.
 fn restore_beside_learner(voter_count: u8, later_count: usize, seed: u64) -> Cluster {
+    let mut cluster = restore_without_learner(voter_count, later_count, seed);
+    cluster.start_members(&[voter_count]);
+    cluster
+}
+
+/// Restores and starts the voters. Member `voter_count` is a learner with `later_count` further
+/// entries.
+fn restore_without_learner(voter_count: u8, later_count: usize, seed: u64) -> Cluster {
     let mut cluster = Cluster::start(Options { seed, ..Options::new(voter_count) });
     let voters = cluster.list_members();
     let learner = cluster.add_member();
@@ -174,7 +182,7 @@ fn restore_beside_learner(voter_count: u8, later_count: usize, seed: u64) -> Clu
     backup.hard_state = HardState { term, vote: None, ..backup.hard_state };
     backup.origin = DiskOrigin::Existing;
     voters.iter().for_each(|&voter| cluster.replace_disk(voter, backup.clone()));
-    cluster.start_members(&members);
+    cluster.start_members(&voters);
     cluster
 }
 
@@ -188,14 +196,69 @@ fn restored_voters_elect_a_leader_only_if_the_backup_has_the_entries_of_a_learne
     }
 }
 
-/// A known issue. An election awaits no learner, and so asks for no attestation about one.
 #[test]
-#[should_panic(expected = "a leader lacks the entries of a stopped learner")]
 fn restored_voters_wait_for_a_learner_that_is_down() {
-    let mut cluster = restore_beside_learner(3, 2, 0);
-    cluster.crash_members(&[3]);
-    cluster.run_ticks(20 * u64::from(Options::new(3).election_ticks));
-    assert!(cluster.find_leader().is_none(), "a leader lacks the entries of a stopped learner");
+    for (seed, voter_count) in (0..8).zip([1, 2, 3, 5].repeat(2)) {
+        for later_count in [0, 2] {
+            let mut cluster = restore_without_learner(voter_count, later_count, seed);
+            let learner = voter_count;
+            cluster.assert_leaderless();
+            let wait = cluster.get_status(0).rejoin_wait.unwrap().to_string();
+            assert!(wait.contains(&format!("learners [{learner}], which")), "{wait}");
+            cluster.start_members(&[learner]);
+            if later_count == 0 {
+                cluster.assert_convergence();
+            } else {
+                cluster.assert_leaderless();
+            }
+        }
+    }
+}
+
+#[test]
+fn attested_majority_of_restored_voters_gives_up_a_learner_that_is_gone() {
+    for (seed, voter_count) in (0..8).zip([1, 2, 3, 5].repeat(2)) {
+        let mut cluster = restore_without_learner(voter_count, 2, seed);
+        cluster.assert_leaderless();
+        for voter in 0.. {
+            let wait = cluster.get_status(voter).rejoin_wait;
+            let Some(RejoinWait::Learners { attestation_count, .. }) = wait else {
+                panic!("voter {voter} of {voter_count} waits for {wait:?}")
+            };
+            cluster.get_process(voter).consensus.attest_disk();
+            if attestation_count == 1 {
+                break;
+            }
+            // The marker keeps an attestation across a restart.
+            cluster.assert_leaderless();
+            cluster.crash_members(&[voter]);
+            cluster.start_members(&[voter]);
+            cluster.assert_leaderless();
+        }
+        cluster.assert_convergence();
+    }
+}
+
+#[test]
+fn wait_of_restored_voters_names_a_voter_that_is_down_with_the_learner() {
+    let mut cluster = restore_without_learner(3, 2, 0);
+    cluster.crash_members(&[2]);
+    cluster.assert_leaderless();
+    let wait = cluster.get_status(0).rejoin_wait.unwrap().to_string();
+    assert!(wait.contains("learners [3] and voters [2]"), "{wait}");
+}
+
+#[test]
+fn power_cut_and_failover_after_a_restore_wait_for_no_learner() {
+    for seed in 0..5 {
+        let mut cluster = restore_beside_learner(3, 0, seed);
+        cluster.assert_convergence();
+        cluster.cut_power(&[0, 1, 2, 3]);
+        cluster.start_members(&[0, 1, 2]);
+        cluster.assert_convergence();
+        cluster.crash_members(&[cluster.find_leader().unwrap()]);
+        cluster.assert_convergence();
+    }
 }
 
 #[test]

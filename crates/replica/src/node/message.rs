@@ -23,6 +23,8 @@ pub enum NodeInput {
     Disconnected(u8),
     /// The connection to the replica has agreed on the version, or has ended.
     PeerVersion(u8, Option<ProtocolVersion>),
+    /// Whether the replica's port accepts connections, which it does from the start of its process.
+    PeerListening(u8, bool),
     /// The write batches up to this number are durable.
     Persisted(u64),
     /// The executor has advanced.

@@ -270,7 +270,9 @@ impl Actor for Node {
             }
             NodeInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);
-                self.consensus.set_connected(replica, version.is_some());
+            }
+            NodeInput::PeerListening(replica, is_listening) => {
+                self.consensus.set_connected(replica, is_listening);
             }
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}

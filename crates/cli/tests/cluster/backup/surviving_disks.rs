@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use zledger_testbed::ReplicaName;
 
 use super::{
@@ -88,6 +89,17 @@ async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]) {
     }
 }
 
+/// Waits until `waiting_for` of each of `replicas` contains `expected`.
+async fn wait_until_reported(cluster: &TestCluster, replicas: &[ReplicaName], expected: &str) {
+    for replica in replicas {
+        wait_until(&format!("the restored replica reports {expected:?}"), async || {
+            let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
+            wait.is_some_and(|wait| wait.contains(expected))
+        })
+        .await;
+    }
+}
+
 async fn assert_leaderless(cluster: &TestCluster, replicas: &[ReplicaName]) {
     // This is about ten election timeouts.
     for _ in 0..30 {
@@ -107,13 +119,7 @@ async fn attested_majority_does_not_override_a_host_that_the_restore_left_out() 
     for replica in &replicas {
         cluster.controller.restart(replica).await.unwrap();
     }
-    for replica in &replicas[1..] {
-        wait_until("the restored replica reports the conflict", async || {
-            let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
-            wait.is_some_and(|wait| wait.contains("were restored from a backup"))
-        })
-        .await;
-    }
+    wait_until_reported(&cluster, &replicas[1..], "were restored from a backup").await;
     attest_disks(&cluster, &replicas[1..]).await;
     assert_leaderless(&cluster, &replicas).await;
     cluster.kill_replicas(&replicas).await;
@@ -268,13 +274,35 @@ async fn attested_majority_does_not_override_a_host_whose_log_is_under_repair() 
         cluster.controller.restart(replica).await.unwrap();
     }
     let expected = format!("running replicas [{}] to report", replicas[0].index);
-    for replica in &replicas[1..] {
-        wait_until("the restored replica names the one under repair", async || {
-            let wait = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
-            wait.is_some_and(|wait| wait.contains(&expected))
-        })
-        .await;
-    }
+    wait_until_reported(&cluster, &replicas[1..], &expected).await;
     attest_disks(&cluster, &replicas[1..]).await;
     assert_leaderless(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn attested_majority_does_not_override_a_host_that_is_starting() {
+    let (cluster, replicas) = lose_other_disks(3).await;
+    cluster.run_json(CHECK).await;
+    for replica in &replicas[1..] {
+        cluster.run_json(&format_region_restore(replica)).await;
+    }
+    // Reading a pipe without a writer blocks the start, like a slow disk.
+    let key_path = cluster.load_config(&replicas[0]).signing_key;
+    let path = key_path.with_file_name(format!("listing-sg-{}.json", replicas[0].index));
+    let moved_path = cluster.get_directory().join("listing.json");
+    fs::rename(&path, &moved_path).unwrap();
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    let expected = format!("running replicas [{}] to report", replicas[0].index);
+    wait_until_reported(&cluster, &replicas[1..], &expected).await;
+    attest_disks(&cluster, &replicas[1..]).await;
+    // Together these outlast the timeout of a handshake.
+    for _ in 0..2 {
+        assert_leaderless(&cluster, &replicas[1..]).await;
+    }
+    cluster.kill_replicas(&replicas).await;
+    fs::rename(&moved_path, &path).unwrap();
+    assert_complete_restore(&cluster, &replicas).await;
 }
