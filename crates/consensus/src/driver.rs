@@ -5,6 +5,7 @@
 
 mod election;
 mod follower;
+mod fork;
 mod leader;
 mod membership;
 mod persistence;
@@ -159,6 +160,7 @@ impl<L: LogSource> Consensus<L> {
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_behind } => {
                 self.report_log_end(from, last.term);
+                self.report_commit(from);
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -184,7 +186,10 @@ impl<L: LogSource> Consensus<L> {
                 self.infer_log_end(sender);
             }
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
-            Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
+            Body::Committed(position) => {
+                self.record_reported_commit(sender, position);
+                self.handle_committed_configuration(position);
+            }
         }
     }
 

@@ -71,8 +71,8 @@ pub(crate) enum Body {
     },
     /// Reports the trust of a member that knows no leader, for the status of the others.
     Announcement,
-    /// The configuration entry at this position is committed.
-    CommittedConfiguration(Position),
+    /// The entry at this position is committed. Release 0.2 ignores all but a configuration entry.
+    Committed(Position),
     /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
     /// request or an announcement in a group that was restored, also if the sender cannot vote.
     LogEnd(Position),

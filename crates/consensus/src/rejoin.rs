@@ -89,6 +89,8 @@ pub enum RejoinWait {
     Restore(u64),
     /// This member's log is restored, and these running members have not reported the end of theirs.
     LogEnds(MemberMask),
+    /// These running members have committed entries that contradict this member's log.
+    Fork(MemberMask),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
         /// The last index that is durable on this member.
@@ -145,6 +147,13 @@ impl fmt::Display for RejoinWait {
                 "waiting for the running replicas {:?} to report the end of their logs, which the \
                  restored one may lack; if one is under repair, quarantined or refused, stop them \
                  all, and repeat the restore with every disk (docs/backup.md, Restoring a region)",
+                Vec::from_iter(members.iter())
+            ),
+            Self::Fork(members) => write!(
+                formatter,
+                "replicas {:?} have committed other blocks than this one, so a restore or an \
+                 attestation gave up one side; stop the replicas of that side, and attest a majority \
+                 of the others (docs/backup.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(

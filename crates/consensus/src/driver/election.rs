@@ -7,6 +7,7 @@ use raft::eraftpb::{self, MessageType};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::fork::ReportedCommits;
 use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
@@ -34,6 +35,7 @@ pub(super) struct Election {
     /// Grants that raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
     pub restore: RestoreEvidence,
+    pub reported_commits: ReportedCommits,
     /// Whether an operator has attested this member's disk since it last knew a leader.
     pub is_attested: bool,
 }
@@ -61,6 +63,7 @@ impl Election {
             campaign: (StateRole::Follower, 0),
             grants: Default::default(),
             restore: RestoreEvidence::default(),
+            reported_commits: ReportedCommits::default(),
             is_attested: false,
         }
     }
@@ -210,7 +213,10 @@ impl<L: LogSource> Consensus<L> {
         // Vote requests wait for the log to be durable, so an earlier grant is malformed.
         let is_solicited =
             is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        if is_solicited && (self.raft.state, sender.term) == (role, term) {
+        if is_solicited
+            && (self.raft.state, sender.term) == (role, term)
+            && !self.lacks_commit_of(sender.member)
+        {
             self.record_grant(sender, msg_type);
         }
     }

@@ -84,7 +84,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn report_configuration(&mut self, candidate: u8) {
         let position = self.configurations.find_position(self.raft.raft_log.committed);
         if position.index > 0 {
-            self.send(candidate, Body::CommittedConfiguration(position));
+            self.send(candidate, Body::Committed(position));
         }
     }
 

@@ -104,7 +104,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
-        if let Some(wait) = self.get_restore_wait() {
+        if let Some(wait) = self.get_restore_wait().or_else(|| self.get_fork_wait()) {
             return Some(wait);
         }
         if self.rejoin.is_proven() {

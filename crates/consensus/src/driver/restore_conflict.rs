@@ -186,7 +186,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// The term is 0 after the end of the log.
-    fn get_position(&self, index: u64) -> Position {
+    pub(super) fn get_position(&self, index: u64) -> Position {
         Position { index, term: self.raft.raft_log.term(index).unwrap_or(0) }
     }
 }

@@ -63,12 +63,21 @@ pub struct Member {
     pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
+    /// Whether the group has given up the member's entries, so that the checker must not see them.
+    pub is_unchecked: bool,
 }
 
 impl Member {
     fn new(origin: DiskOrigin) -> Self {
         let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
-        Self { disk, marker: None, recorded_voters: None, process: None, is_sync_stalled: false }
+        Self {
+            disk,
+            marker: None,
+            recorded_voters: None,
+            process: None,
+            is_sync_stalled: false,
+            is_unchecked: false,
+        }
     }
 }
 
@@ -384,7 +393,8 @@ impl Cluster {
         member.marker = output.marker.or(member.marker);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
-        if let Some(index) = process.consensus.get_conflict_index() {
+        if let Some(index) = process.consensus.get_conflict_index().filter(|_| !member.is_unchecked)
+        {
             self.checker.report_conflict(index);
         }
         if status.is_leader {
@@ -403,7 +413,9 @@ impl Cluster {
         for entry in batches.flatten() {
             process.applied_index += 1;
             assert_eq!(entry.index, process.applied_index);
-            self.checker.check_applied(entry);
+            if !member.is_unchecked {
+                self.checker.check_applied(entry);
+            }
         }
         for (to, message) in output.messages {
             self.transmit_packet(Packet { from, to, message });

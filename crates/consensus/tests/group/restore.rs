@@ -288,3 +288,75 @@ fn first_leader_after_a_restore_is_replaced_if_it_has_replicated_nothing() {
         cluster.assert_convergence();
     }
 }
+
+/// Returns a group whose other members run after a restore. Member 0 is down, and has committed
+/// `entry_count` entries after another restore, in higher terms.
+fn start_after_second_restore(
+    member_count: u8,
+    (first_restore, entry_count): (u64, usize),
+    seed: u64,
+) -> Cluster {
+    let mut cluster = Cluster::format(Options { seed, ..Options::new(member_count) });
+    let terms = [&[1, first_restore][..], &vec![first_restore + (1 << 21); entry_count]].concat();
+    let mut disk = create_disk(&terms, DiskOrigin::Existing);
+    disk.hard_state.commit_index = terms.len() as u64;
+    cluster.replace_disk(0, disk);
+    cluster.get_member(0).is_unchecked = true;
+    let disk = create_disk(&[1, SECOND_RESTORE], DiskOrigin::Existing);
+    cluster.checker = Checker { committed: disk.entries[..1].to_vec(), ..Checker::default() };
+    for member in 1..member_count {
+        cluster.replace_disk(member, disk.clone());
+        cluster.start_members(&[member]);
+        cluster.get_process(member).consensus.attest_disk();
+    }
+    // A commit index is stored with the next write.
+    (0..2).for_each(|_| cluster.assert_convergence());
+    cluster
+}
+
+/// The terms of the other restore, and the numbers of entries after it.
+const LOST_CHAINS: [(u64, usize); 3] =
+    [(FIRST_RESTORE, 1), (FIRST_RESTORE, 100), (FIRST_RESTORE + TERMS_PER_RESTORE, 100)];
+
+/// Starts all members, and asserts that member 0 keeps its log and never leads.
+fn assert_conflict_on_return(mut cluster: Cluster) {
+    let entries = cluster.get_disk(0).entries.clone();
+    cluster.start_members(&cluster.list_members());
+    cluster.wait_until(|cluster| {
+        assert!(!cluster.get_status(0).is_leader, "{:?}", cluster.options);
+        cluster.get_process(0).consensus.get_conflict_index().is_some()
+    });
+    assert_eq!(cluster.get_disk(0).entries, entries);
+    cluster.crash_members(&[0]);
+    cluster.assert_convergence();
+}
+
+#[test]
+fn member_that_a_second_restore_gave_up_does_not_lead_with_its_higher_term() {
+    for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(20)) {
+        assert_conflict_on_return(start_after_second_restore(3, chain, seed));
+    }
+}
+
+#[test]
+fn quorum_resumes_after_a_power_cut_beside_a_member_that_a_second_restore_gave_up() {
+    for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(5)) {
+        let mut cluster = start_after_second_restore(5, chain, seed);
+        cluster.cut_power(&cluster.list_members());
+        assert_conflict_on_return(cluster);
+    }
+}
+
+#[test]
+fn members_without_a_quorum_name_the_one_that_a_second_restore_gave_up() {
+    for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(5)) {
+        let mut cluster = start_after_second_restore(3, chain, seed);
+        cluster.cut_power(&cluster.list_members());
+        cluster.start_members(&cluster.list_members());
+        cluster.assert_leaderless();
+        let expected = RejoinWait::Fork([0].into_iter().collect());
+        assert_eq!(cluster.get_status(1).rejoin_wait, Some(expected));
+        (1..3).for_each(|member| cluster.get_process(member).consensus.attest_disk());
+        assert_conflict_on_return(cluster);
+    }
+}

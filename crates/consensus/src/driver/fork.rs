@@ -1,0 +1,78 @@
+//! Elections among members that have committed different entries.
+//!
+//! A restore or a false attestation can give up a member with its entries. Its term did not follow
+//! from those of the later leaders, and can exceed them. Raft's comparison of last entries would then
+//! elect it on its return, and discard all that the group has committed since. So a voter reports its
+//! last committed entry before it answers, and a candidate that lacks the entry ignores the grant.
+//!
+//! A member whose committed entries contradict a candidate's is *forked*. Like one that is behind, it
+//! is not waited for, so the side that is a quorum by itself elects a leader.
+
+use std::collections::BTreeMap;
+
+use super::{Consensus, Sender};
+use crate::message::{Body, Position};
+use crate::{LogSource, MemberMask, RejoinWait};
+
+/// By member.
+#[derive(Default)]
+pub(super) struct ReportedCommits(BTreeMap<u8, ReportedCommit>);
+
+#[derive(Clone, Copy)]
+struct ReportedCommit {
+    incarnation: u64,
+    /// The highest one, or the first that showed a fork.
+    position: Position,
+    is_forked: bool,
+}
+
+impl<L: LogSource> Consensus<L> {
+    /// Must precede the reply to a vote request of `candidate`. A forked one gets the entry that
+    /// contradicts its own, because it cannot compare a later one.
+    pub(super) fn report_commit(&mut self, candidate: u8) {
+        let fork = self.find_reported_commit(candidate).filter(|it| it.is_forked);
+        let index = fork.map_or(self.raft.raft_log.committed, |it| it.position.index);
+        if self.config.rejoin.is_some() && index > 0 {
+            self.send(candidate, Body::Committed(self.get_position(index)));
+        }
+    }
+
+    pub(super) fn record_reported_commit(&mut self, peer: Sender, position: Position) {
+        let is_forked = position.index <= self.raft.raft_log.committed
+            && self.get_position(position.index) != position;
+        let is_news = |known: ReportedCommit| {
+            !known.is_forked && (is_forked || known.position.index < position.index)
+        };
+        if self.find_reported_commit(peer.member).is_none_or(is_news) {
+            let reported = ReportedCommit { incarnation: peer.incarnation, position, is_forked };
+            self.election.reported_commits.0.insert(peer.member, reported);
+        }
+    }
+
+    /// Returns whether this member's log lacks an entry that `member` has reported as committed.
+    pub(super) fn lacks_commit_of(&self, member: u8) -> bool {
+        let reported = self.find_reported_commit(member);
+        reported.is_some_and(|it| self.get_position(it.position.index) != it.position)
+    }
+
+    pub(super) fn is_forked(&self, member: u8) -> bool {
+        self.find_reported_commit(member).is_some_and(|it| it.is_forked)
+    }
+
+    /// Returns the wait of a member without a leader that hears from forked ones.
+    pub(super) fn get_fork_wait(&self) -> Option<RejoinWait> {
+        if self.get_leader().is_some() {
+            return None;
+        }
+        let members: MemberMask = (self.election.reported_commits.0.keys().copied())
+            .filter(|&it| self.is_forked(it) && self.get_reachable_trust(it).is_some())
+            .collect();
+        (members.count_members() > 0).then_some(RejoinWait::Fork(members))
+    }
+
+    /// A new incarnation may have another disk.
+    fn find_reported_commit(&self, member: u8) -> Option<ReportedCommit> {
+        let reported = self.election.reported_commits.0.get(&member).copied();
+        reported.filter(|it| it.incarnation == self.presence.get_incarnation(member))
+    }
+}

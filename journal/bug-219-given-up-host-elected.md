@@ -1,0 +1,24 @@
+# Bug 219: a host that a second restore had given up became the leader
+
+**Found by** an independent test of restores.
+
+**How it showed.** A region was restored twice, each time with another host down and the rest attested. The host
+that had missed the second restore returned, and the others elected it. The region served nothing, or every healthy
+replica was quarantined with the transfers that it had settled since.
+
+**Cause.** Raft elects the log with the highest last term, which is safe only if each leader's term follows from
+the earlier ones. An attested election skips a random number of terms, so the first restore's outranked the second's
+half of the time. Ordering restores by time would not do: the first can also start from a backup with more restores
+in it, and two false attestations have the same effect without any.
+
+**Fix.** A voter reports its last committed entry before it answers a vote request, and a candidate that lacks it
+ignores the grant. In one history, a candidate that gets a grant always has that entry. Members whose committed
+entries contradict each other do not wait for each other after a power cut, so the side that is a quorum leads, and
+the other is quarantined. If neither is, `waiting_for` names the other side.
+
+**Tests.** The three of `restore` in `crates/consensus/tests/group` whose names have
+`a_second_restore_gave_up`.
+
+**Cost and limits.** One more small message for each vote request. It is the one that already reported a committed
+configuration, so no format changes. A candidate of release 0.2 or earlier ignores it. A replica stores a commit
+index with its next write, so one that restarts just after the restore's first commit has nothing to report.
