@@ -1,13 +1,14 @@
 //! Dials or accepts the three connections of a session in parallel, and checks the peer's identity.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quinn::crypto::rustls::HandshakeData;
 use quinn::{Connecting, Connection, ConnectionId, Incoming};
 use rustls::pki_types::CertificateDer;
 
 use crate::PeerReplica;
-use crate::endpoint::{ALPN_PREFIX, Peer};
+use crate::endpoint::{ALPN_PREFIX, Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
@@ -15,6 +16,35 @@ pub(crate) const CONNECTION_COUNT: usize = 3;
 /// The index of a connection that belongs to no session, but [tests the path](crate::reachability).
 /// Endpoints below version 3 refuse it.
 pub(crate) const REACHABILITY_INDEX: usize = CONNECTION_COUNT;
+
+/// Starts the nonce of a [`AttemptKind::Long`] attempt. Earlier releases take it for a random one.
+const LONG_ATTEMPT_PREFIX: [u8; 8] = [0; 8];
+
+/// How long both ends wait for an attempt.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum AttemptKind {
+    /// Frequent, so that a session begins soon after an outage.
+    Short,
+    /// Rare, for a link whose round trip exceeds the idle timeout of a short one.
+    Long,
+}
+
+impl AttemptKind {
+    pub const ALL: [Self; 2] = [Self::Short, Self::Long];
+
+    /// Returns how long a connection may receive nothing. It bounds the round trip.
+    pub fn get_idle_timeout(self) -> Duration {
+        match self {
+            Self::Short => SILENCE_TIMEOUT,
+            Self::Long => Duration::from_secs(30),
+        }
+    }
+
+    /// Leaves time for the 2.5 round trips of an attempt.
+    pub fn get_timeout(self) -> Duration {
+        self.get_idle_timeout() * 10 / 3
+    }
+}
 
 /// Identifies one attempt to establish a session.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -25,8 +55,19 @@ pub(crate) struct AttemptId {
 }
 
 impl AttemptId {
-    pub fn generate(peer: &Peer) -> Self {
-        Self { region: peer.local_region, nonce: rand::random() }
+    pub fn generate(peer: &Peer, kind: AttemptKind) -> Self {
+        let mut nonce: [u8; 16] = rand::random();
+        if kind == AttemptKind::Long {
+            nonce[..LONG_ATTEMPT_PREFIX.len()].copy_from_slice(&LONG_ATTEMPT_PREFIX);
+        }
+        Self { region: peer.local_region, nonce }
+    }
+
+    pub fn get_kind(self) -> AttemptKind {
+        match self.nonce.starts_with(&LONG_ATTEMPT_PREFIX) {
+            true => AttemptKind::Long,
+            false => AttemptKind::Short,
+        }
     }
 
     pub fn start_connection(
@@ -35,7 +76,7 @@ impl AttemptId {
         index: usize,
         target: &PeerReplica,
     ) -> Result<Connecting, quinn::ConnectError> {
-        let mut config = peer.client_config.clone();
+        let mut config = peer.client_configs[self.get_kind() as usize].clone();
         config.initial_dst_cid_provider(Arc::new(move || self.encode(index)));
         peer.endpoint.connect_with(config, target.address, &target.server_name)
     }
@@ -69,8 +110,9 @@ impl Connections {
         peer: &Peer,
         replica: u8,
         target: &PeerReplica,
+        kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-        let id = AttemptId::generate(peer);
+        let id = AttemptId::generate(peer, kind);
         let [first, second, third] =
             std::array::from_fn(|index| id.start_connection(peer, index, target));
         let connections = complete_handshakes([first?, second?, third?]).await?;
@@ -82,9 +124,10 @@ impl Connections {
     pub async fn accept(
         peer: &Peer,
         incoming: [Incoming; CONNECTION_COUNT],
+        kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-        let [first, second, third] =
-            incoming.map(|incoming| incoming.accept_with(peer.server_config.clone()));
+        let config = &peer.server_configs[kind as usize];
+        let [first, second, third] = incoming.map(|incoming| incoming.accept_with(config.clone()));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use crate::connections::Connections;
+use crate::connections::{AttemptKind, Connections};
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
@@ -24,10 +24,12 @@ use crate::{EventHandler, Lane, LinkStatistics, Standing, WanEvent};
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// All other replicas are dialled at every fourth interval.
 const INTERVALS_PER_SWEEP: u64 = 4;
-/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
-pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Every replica gets an [`AttemptKind::Long`] attempt after each such period without a session.
+const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
 /// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
 const MAX_ACCEPTED_ATTEMPTS: usize = 8;
+/// On a slow link, short attempts that their dialler has given up would displace every long one.
+const RESERVED_LONG_ATTEMPTS: usize = 4;
 /// A timer that is later than this shows that the runtime is short of CPU.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 /// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
@@ -83,6 +85,7 @@ pub(crate) struct Link {
     /// See [`Hello::epoch`].
     epoch: u64,
     elapsed_dial_intervals: u64,
+    next_long_dial: Instant,
     last_leader: Option<u8>,
     /// Keeps a persistent misconfiguration from being logged at every attempt.
     has_logged_failure: bool,
@@ -106,6 +109,7 @@ impl Link {
             accepted_attempts: JoinSet::new(),
             epoch: rand::random(),
             elapsed_dial_intervals: 0,
+            next_long_dial: Instant::now(),
             last_leader: None,
             has_logged_failure: false,
         };
@@ -161,36 +165,44 @@ impl Link {
     }
 
     fn dial_replicas(&mut self, term: u64) {
-        let is_sweep = self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
+        let (is_first, now) = (self.elapsed_dial_intervals == 0, Instant::now());
+        let is_long = !is_first && now >= self.next_long_dial;
+        if is_first || is_long {
+            self.next_long_dial = now + LONG_DIAL_INTERVAL;
+        }
+        let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
+        let is_sweep = is_long || self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
         self.elapsed_dial_intervals += 1;
         let replicas = self.peer.directory.borrow().replicas.clone();
         for (replica, target) in replicas {
             if is_sweep || self.last_leader == Some(replica) {
                 let peer = self.peer.clone();
                 let connect =
-                    async move { Connections::dial_region(&peer, replica, &target).await };
-                self.dialled_attempts.spawn(self.create_attempt(term, connect));
+                    async move { Connections::dial_region(&peer, replica, &target, kind).await };
+                self.dialled_attempts.spawn(self.create_attempt(term, kind, connect));
             }
         }
     }
 
-    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
+    fn accept_attempt(&mut self, term: u64, (kind, incoming): IncomingAttempt) {
         self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
-        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
+        let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
+        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
             let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, incoming).await };
-            self.accepted_attempts.spawn(self.create_attempt(term, connect));
+            let connect = async move { Connections::accept(&peer, incoming, kind).await };
+            self.accepted_attempts.spawn(self.create_attempt(term, kind, connect));
         }
     }
 
     fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
         &self,
         term: u64,
+        kind: AttemptKind,
         connect: F,
     ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
         let (peer, hello) = (self.peer.clone(), self.create_hello(term));
         let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+        async move { timeout(kind.get_timeout(), attempt).await.unwrap_or(Err(SessionError::Timeout)) }
     }
 
     /// Returns the hello of the session's peer, unless that replica is retired.

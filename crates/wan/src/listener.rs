@@ -9,7 +9,7 @@ use std::time::Instant;
 use quinn::{Endpoint, Incoming};
 use tokio::sync::{mpsc, watch};
 
-use crate::connections::{AttemptId, CONNECTION_COUNT, REACHABILITY_INDEX};
+use crate::connections::{AttemptId, AttemptKind, CONNECTION_COUNT, REACHABILITY_INDEX};
 use crate::endpoint::SILENCE_TIMEOUT;
 use crate::reachability::Prober;
 
@@ -17,7 +17,7 @@ use crate::reachability::Prober;
 pub(crate) const MAX_QUEUED_ATTEMPTS: usize = 64;
 const MAX_PARTIAL_ATTEMPTS: usize = 256;
 
-pub(crate) type IncomingAttempt = [Incoming; CONNECTION_COUNT];
+pub(crate) type IncomingAttempt = (AttemptKind, [Incoming; CONNECTION_COUNT]);
 
 struct PartialAttempt {
     id: AttemptId,
@@ -79,5 +79,5 @@ fn add_connection(
         return None;
     }
     let [first, second, third] = attempts.remove(position)?.connections;
-    Some([first?, second?, third?])
+    Some((id.get_kind(), [first?, second?, third?]))
 }

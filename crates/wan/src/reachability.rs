@@ -13,11 +13,10 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::connections::{AttemptId, REACHABILITY_INDEX, verify_identity};
+use crate::connections::{AttemptId, AttemptKind, REACHABILITY_INDEX, verify_identity};
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::MAX_PROOF_BYTES;
-use crate::link::ATTEMPT_TIMEOUT;
 use crate::proof::PeerIdentity;
 use crate::{PeerReplica, Standing};
 
@@ -26,6 +25,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(900);
 /// Covers the rotation through a minority of replicas that do not answer.
 const RESULT_LIFETIME: Duration = Duration::from_secs(6);
 const MAX_ACCEPTED_COUNT: usize = 32;
+const KIND: AttemptKind = AttemptKind::Short;
 
 /// With which replicas of a region this one has recently completed a handshake.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -92,7 +92,7 @@ impl Prober {
         state.last_dial = Some((replica, Instant::now()));
         let prober = self.clone();
         self.runtime.spawn(async move {
-            let result = timeout(ATTEMPT_TIMEOUT, prober.dial_replica(replica, &target)).await;
+            let result = timeout(KIND.get_timeout(), prober.dial_replica(replica, &target)).await;
             let mut state = prober.state.lock();
             if let Ok(Ok(reachability)) = result
                 && state.get_result().is_none_or(|best| reachability >= best.0 || replica == best.1)
@@ -105,7 +105,7 @@ impl Prober {
     pub fn accept_connection(self: Arc<Self>, incoming: Incoming, is_active: bool) {
         if let Ok(permit) = self.permits.clone().try_acquire_owned() {
             tokio::spawn(async move {
-                _ = timeout(ATTEMPT_TIMEOUT, self.answer_dialler(incoming, is_active)).await;
+                _ = timeout(KIND.get_timeout(), self.answer_dialler(incoming, is_active)).await;
                 drop(permit);
             });
         }
@@ -116,7 +116,7 @@ impl Prober {
         replica: u8,
         target: &PeerReplica,
     ) -> Result<Reachability, SessionError> {
-        let id = AttemptId::generate(&self.peer);
+        let id = AttemptId::generate(&self.peer, KIND);
         let connection = id.start_connection(&self.peer, REACHABILITY_INDEX, target)?.await?;
         let (mut send_stream, mut receive_stream) = connection.open_bi().await?;
         send_stream.write_all(&self.create_proof()).await?;
@@ -135,7 +135,8 @@ impl Prober {
         incoming: Incoming,
         is_active: bool,
     ) -> Result<(), SessionError> {
-        let connection = incoming.accept_with(self.peer.server_config.clone())?.await?;
+        let connection =
+            incoming.accept_with(self.peer.server_configs[KIND as usize].clone())?.await?;
         verify_identity(&self.peer, std::slice::from_ref(&connection), None)?;
         let (mut send_stream, mut receive_stream) = connection.accept_bi().await?;
         let proof = receive_stream.read_to_end(MAX_PROOF_BYTES).await?;

@@ -133,6 +133,8 @@ impl Session {
         };
         let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The other end may start only once it has this end's hello.
+        let last_heard = Instant::now() + connections.control.rtt();
         let session = Self {
             remote,
             identity,
@@ -145,7 +147,7 @@ impl Session {
             delivery_budget: peer.delivery_budget.clone(),
             probe_timer,
             start: Instant::now(),
-            last_heard: Instant::now(),
+            last_heard,
         };
         (session, handle)
     }

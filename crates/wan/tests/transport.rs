@@ -155,6 +155,14 @@ async fn probe_replies_count_at_a_long_round_trip() {
 }
 
 #[tokio::test]
+async fn session_begins_at_a_round_trip_above_the_silence_timeout() {
+    let network = Network::new(2, create_conditions(8000.0, 0.0));
+    let [first, mut second] = connect_leaders(&network).await;
+    first.send(Lane::Bulk, "hold");
+    assert_eq!(receive_message(&mut second).await, (Lane::Bulk, "hold".into()));
+}
+
+#[tokio::test]
 async fn background_yields_to_bulk() {
     let network = create_network();
     let [first, mut second] = connect_leaders(&network).await;
