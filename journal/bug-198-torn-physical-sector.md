@@ -1,26 +1,54 @@
 # A power cut that destroys a physical sector damages acknowledged entries
 
 **Found by** a review of the [assumptions about the disk](library-assumptions.md). It was reproduced on
-`MemoryDisk`, not on a device.
+`MemoryDisk` and by overwriting files, not on a device.
 
 **Symptom.** The last 4 KiB of the log become garbage, as on a device without power-loss protection that is
-interrupted while it rewrites a physical sector. If that hits one replica of three, it is behind, and nothing is lost. If every
-voter is hit, all report damage and wait, and the transfers in those sectors are on no disk.
+interrupted while it rewrites a physical sector. If every voter was hit, all reported damage and waited, and the
+transfers in those sectors were on no disk.
 
-**Cause.** A batch continues in the sector in which the previous one ended. The fault model takes a write to
+**Cause.** A batch continues in the sector in which the previous one ended. The fault model took a write to
 harm no other 512-byte sector.
 
-**Not fixed.** Two designs were worked out, and neither was built:
+**Fix.** Each batch is also written to one of two slots at the end of the active segment's file, with the earlier
+bytes of its first physical sector. One sync covers both writes. A start restores the stream from the latest
+complete copy. [docs/storage.md](../docs/storage.md#the-copy-of-the-logs-end) has the format.
 
-| Design | Cost |
+| Design | Verdict |
 |---|---|
-| Pad each batch to 4 KiB with repeated commit records, which every release reads | The log is never compacted, and each sync would take at least 4 KiB: 3.5 GB a day at 10 syncs a second, and about 40 times the size of a single transfer's batch |
-| Copy the last physical sector to one of two slots in another file | A second sync in every commit. It must follow the first: otherwise a recovery cannot tell a destroyed write from later damage to an acknowledged batch, and would drop that batch silently |
+| Pad each batch to 4 KiB | 3.5 GB a day at 10 syncs a second, in a log that is never compacted. A destroyed write still looks like damage |
+| Copy the last physical sector to another file | A second sync in every commit, and a file that can be stale or foreign |
+| Copy only the last physical sector, in the same file and sync | A complete copy does not show that the batch's earlier sectors were written, so their destruction looks like damage |
+| Slots after the header | A new segment format, which would end the way back to an earlier release before an activation |
+| **Copy the whole batch, to slots at the end of the same file** | Chosen. The slots are valid sectors without payload, which earlier releases erase as a torn tail |
 
-Neither can be limited to the devices that need it. A device reports its physical sector size, but not whether it
-is safe in a power cut, and virtual disks commonly report 4 KiB. Both would trade a detected fault of every voter at once
-for a cost in each commit.
+A batch is acknowledged only after its copy is durable. So if both slots are entirely valid, garbage after the
+latest complete copy was never acknowledged. If a batch *and* a slot are destroyed, no order of writes within one
+sync tells that from later damage to both. Every earlier batch is then restored, and the replica is behind. If
+that hits too many voters, nothing is lost, but the region waits for attestations.
 
-**Tests.** `devices::destroyed_physical_sector_of_a_minority_loses_nothing`.
-`destroyed_physical_sector_of_every_voter_loses_nothing` is expected to fail, after it has checked that each
-replica reports damage.
+**Siblings.**
+
+| Write | Result |
+|---|---|
+| The term and the vote | They are in the batch |
+| A start rewrites the last batch, and sometimes the header, which shares a physical sector with the first entries | It first makes a copy of both durable. The header is no longer written at every start |
+| The truncation that removes the slots would rewrite a partial block | The seal is padded to 4 KiB |
+| `region-time` was overwritten in place, so a power cut could erase a contradiction of the clocks | It is replaced by a rename |
+| The first `commit-index` had no sync of its directory | It has one |
+| `commit-index` is overwritten in place | Unchanged. It matters only if the log is rolled back too, and the latest snapshot remains as a bound |
+| The identity | Two files, synced one after the other |
+| Derived files | Damage is detected, and they are rebuilt from the log |
+| A repair corrects a flipped bit in place | Unchanged. Destroying that sector takes a second fault, and peers have the entries |
+| The files that clients append to: receipts and an export | Unchanged. The ledger can supply their contents again |
+
+**Tests.** `devices::destroyed_physical_sector_of_every_voter_loses_nothing`, which was expected to fail before,
+and `power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing`. The storage crate's
+`destroyed_sectors` module. With real processes,
+`destroyed_last_physical_sector_of_every_voter_needs_no_operator`. One power loss in eight of the simulator
+destroys a physical sector in each file that has unsynced writes.
+
+**Cost.** A commit has two writes instead of one, and still one sync. The copy has the batch's size plus 2 KiB on
+average. A batch above the slot size (256 KiB, and 64 or 128 KiB in the first two segments) takes two syncs, and
+a change of segment 3 or 4 instead of one. The slots take 512 KiB for each replica, and the padding less than
+4 KiB for each segment.

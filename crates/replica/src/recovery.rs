@@ -135,6 +135,9 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     // An unfinished snapshot is useless, and may be what filled the disk.
     remove_files(&*config.disk, is_unfinished_snapshot_name)?;
     let (writer, log) = Log::open(config.disk.clone(), config.settings.log)?;
+    if let Some(damage) = writer.get_restored_damage() {
+        health.count_damage(damage.to_owned())?;
+    }
     detect_lost_tail(&*config.disk, log.get_last_index(), health)?;
     let origin = health.get_identity().origin;
     let state = open_state(config, health, config.disk.clone(), (writer, log), origin)?;

@@ -26,6 +26,7 @@ define_counters! {
     PowerLossDuringWrite: "The power failed between two disk operations of one step.",
     RegionPowerLoss: "All machines of a region lost power.",
     DiskError: "A replica stopped on a failed sync or a full disk.",
+    DestroyedSector: "A power loss destroyed a physical sector with unsynced writes.",
     LogBitFlip: "A bit of the log or the identity was flipped.",
     DerivedBitFlip: "A bit of a snapshot, index, mirror or other derived file was flipped.",
     RestartAfterDamage: "A replica restarted to repair damage.",

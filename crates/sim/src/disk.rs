@@ -10,7 +10,7 @@ use zledger_storage::{Disk, File, MemoryDisk};
 
 use crate::coverage::{Counter, Coverage};
 
-const LOG_PREFIX: &str = "log-";
+pub(crate) const LOG_PREFIX: &str = "log-";
 const IDENTITY_PREFIX: &str = "identity";
 const SNAPSHOT_PREFIX: &str = "snapshot";
 const INDEX_RUN_PREFIX: &str = "derived-ids.run-";

@@ -4,12 +4,12 @@ use std::io;
 
 use zledger_consensus::{QuorumRule, Tally, Trust};
 use zledger_replica::DiskOrigin;
-use zledger_storage::{Disk, Fault};
+use zledger_storage::{Disk, Fault, find_stream_end};
 use zledger_types::RegionId;
 
 use crate::PlantedBug;
 use crate::coverage::Counter;
-use crate::disk::is_derived;
+use crate::disk::{LOG_PREFIX, is_derived};
 use crate::faults::FaultStep;
 use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
@@ -116,6 +116,9 @@ impl World {
         let mut bytes = vec![0; file.get_length()? as usize];
         file.read_at(0, &mut bytes)?;
         // Most of a log segment is preallocated space.
+        if name.starts_with(LOG_PREFIX) {
+            bytes.truncate(find_stream_end(&bytes));
+        }
         let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
         let offset = self.random.draw_index(last_offset + 1);
         tracing::info!(name, offset, "flipping bits");

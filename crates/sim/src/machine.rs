@@ -180,7 +180,13 @@ impl World {
         self.coverage.count(Counter::PowerLoss);
         let machine = &mut self.machines[address];
         machine.set_disk_fault(None);
-        machine.disk.crash(self.random.draw_u64());
+        let seed = self.random.draw_u64();
+        // With one sector of each file, no log loses both a batch and its copy.
+        if seed.is_multiple_of(8) && machine.disk.destroy_unsynced_sectors(seed, 1) > 0 {
+            self.coverage.count(Counter::DestroyedSector);
+            machine.has_flipped_bit = true;
+        }
+        machine.disk.crash(seed);
         machine.ports.0.marker.take();
         machine.booted_at_us = self.now_us;
         machine.trust = machine.trust.min(Trust::Unverified);

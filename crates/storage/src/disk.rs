@@ -3,6 +3,8 @@
 //! The storage code assumes only what [`MemoryDisk::crash`] models:
 //!
 //! - A write to one 512-byte sector is atomic. Unsynced sectors persist in any order or not at all.
+//! - A power loss can destroy a 4 KiB physical sector with unsynced writes, but no other. See
+//!   [`MemoryDisk::destroy_unsynced_sectors`].
 //! - A file's contents and length are durable after [`File::sync`].
 //! - A creation, rename or removal is atomic, and durable after [`Disk::sync_directory`].
 
@@ -20,6 +22,8 @@ pub use memory::{Fault, MemoryDisk};
 
 /// The unit of atomic writes, in bytes.
 pub(crate) const SECTOR_SIZE: usize = 512;
+/// The unit that a device rewrites to change one sector, in bytes.
+pub(crate) const PHYSICAL_SECTOR_SIZE: usize = 4096;
 
 /// A flat directory of files. A name is one path component.
 pub trait Disk: Send + Sync + Debug {

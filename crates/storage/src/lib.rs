@@ -30,6 +30,7 @@ pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{
     Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
+    find_stream_end,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{

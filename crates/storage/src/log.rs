@@ -3,14 +3,15 @@
 //! The log is a sequence of segment files. A segment is a stream of [records](record) stored in
 //! self-describing [sectors](sector), and is physically append-only: replacing a suffix appends
 //! entries whose indexes repeat. A batch is its entries and a commit record with the hard state,
-//! and costs one write and one sync. The batch that fills a segment also carries the segment's
-//! seal, which holds its sparse [index](layout), so changing segments adds no sync.
+//! and costs one sync, which also covers its [copy](tail_copy). The batch that fills a segment also
+//! carries the segment's seal, which holds its sparse [index](layout).
 //!
 //! # Invariants
 //!
 //! - Only the last batch can be torn, because a batch is written after the previous one is synced.
-//! - Every sector after the end of the stream is zero. [Recovery](recovery) restores this durably
-//!   before the first append, so the remains of a torn batch can never join a later one.
+//! - No sector after the end of the stream has a payload. [Recovery](recovery) restores this
+//!   durably before the first append, so the remains of a torn batch can never join a later one.
+//! - A physical sector with acknowledged bytes is written only while those have a durable copy.
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
@@ -24,6 +25,7 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+mod tail_copy;
 mod unconfirmed;
 mod writer;
 
@@ -34,6 +36,7 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
+pub use sector::find_stream_end;
 pub use unconfirmed::TermEnds;
 pub use writer::LogWriter;
 
@@ -122,8 +125,8 @@ impl Log {
         options: LogOptions,
     ) -> io::Result<(LogWriter, LogReader)> {
         options.validate()?;
-        let (state, hard_state) = recovery::recover_log(&*disk, &options)?;
+        let (state, writer_state) = recovery::recover_log(&*disk, &options)?;
         let reader = LogReader::new(disk.clone(), options, state);
-        Ok((LogWriter::new(disk, reader.clone(), hard_state)?, reader))
+        Ok((LogWriter::new(disk, reader.clone(), writer_state), reader))
     }
 }

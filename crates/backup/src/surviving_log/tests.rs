@@ -63,6 +63,15 @@ impl Host {
         fs::write(path, bytes).unwrap();
         self
     }
+
+    fn erase_copies_of_log_end(self) -> Self {
+        let path = self.get_data_directory().join("log-0000000000");
+        let mut bytes = fs::read(&path).unwrap();
+        let end = zledger_storage::find_stream_end(&bytes);
+        bytes[end..].fill(0);
+        fs::write(path, bytes).unwrap();
+        self
+    }
 }
 
 /// Extends a new backup from one host after another. Returns its terms, and each copy's error.
@@ -120,7 +129,7 @@ fn restore_supersedes_no_block() {
 
 #[test]
 fn flipped_bit_is_corrected_also_during_a_repair() {
-    let host = &Host::create(&[1, 1, 1], 3).flip_bits(2, 1000..1001);
+    let host = &Host::create(&[1, 1, 1], 3).erase_copies_of_log_end().flip_bits(2, 1000..1001);
     assert_copies([(host, None)], &[1, 1, 1]);
     drop(LogRepair::begin(Salvage::scan(host.open_disk()).unwrap(), OPTIONS).unwrap());
     assert_copies([(host, None)], &[1, 1, 1]);
@@ -136,6 +145,12 @@ fn blocks_after_a_gap_are_copied_once_another_disk_has_filled_it() {
 
 #[test]
 fn damaged_end_is_reported_after_the_intact_blocks_are_copied() {
-    let host = &Host::create(&[1; 3], 3).flip_bits(3, 1000..1020);
+    let host = &Host::create(&[1; 3], 3).erase_copies_of_log_end().flip_bits(3, 1000..1020);
     assert_copies([(host, Some("may have had later blocks"))], &[1; 2]);
+}
+
+#[test]
+fn damaged_end_is_read_from_its_copy() {
+    let host = &Host::create(&[1; 3], 3).flip_bits(3, 1000..1020);
+    assert_copies([(host, None)], &[1; 3]);
 }

@@ -241,3 +241,25 @@ async fn refund_that_is_edited_into_a_release_is_not_reported_as_settled() {
     file.write_all_at(&bytes, offset).unwrap();
     assert_eq!(cluster.get_transfer(&transfer).await.status, Refunded);
 }
+
+#[tokio::test]
+async fn destroyed_last_physical_sector_of_every_voter_needs_no_operator() {
+    const PHYSICAL_SECTOR_BYTES: usize = 4096;
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let transfers = send_transfers(&cluster).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        let path = cluster.load_config(replica).data_directory.join("log-0000000000");
+        let last_offset = zledger_storage::find_stream_end(&fs::read(&path).unwrap()) - 1;
+        let offset = (last_offset - last_offset % PHYSICAL_SECTOR_BYTES) as u64;
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0xa5; PHYSICAL_SECTOR_BYTES], offset).unwrap();
+        cluster.remove_marker(replica);
+    }
+    cluster.restart_replicas(&replicas).await;
+    check_replicas(&cluster, &transfers).await;
+    for replica in &replicas {
+        wait_for_status(&cluster, replica, |status| status.storage.damage_count == 1).await;
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zledger_consensus::LogSource;
-use zledger_storage::{Disk, Log, MemoryDisk, SnapshotReader, SnapshotWriter};
+use zledger_storage::{Disk, Log, MemoryDisk, SnapshotReader, SnapshotWriter, find_stream_end};
 
 use crate::region::LOG_OPTIONS;
 
@@ -23,9 +23,14 @@ pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     bytes
 }
 
-/// Damages the file at `percent` of its length without trailing zeros.
+/// Damages the file at `percent` of its length without trailing zeros, or of a log's stream.
 pub fn damage_file(disk: &MemoryDisk, name: &str, damage: Damage, percent: usize) {
-    let (file, bytes) = (disk.open(name).unwrap(), read_file(disk, name));
+    let (file, mut bytes) = (disk.open(name).unwrap(), read_file(disk, name));
+    if name.starts_with("log-") {
+        // Without its copies, damage to the log's end needs a repair too.
+        let slots = bytes.split_off(find_stream_end(&bytes));
+        file.write_at(bytes.len() as u64, &vec![0; slots.len()]).unwrap();
+    }
     let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return };
     let offset = last_offset * percent / 100;
     match damage {
@@ -40,7 +45,7 @@ pub fn damage_file(disk: &MemoryDisk, name: &str, damage: Damage, percent: usize
 
 /// Returns the segments that have entries. The last one is the active one.
 pub fn list_segments(disk: &MemoryDisk) -> Vec<String> {
-    let has_entries = |name: &String| read_file(disk, name).iter().skip(512).any(|&byte| byte != 0);
+    let has_entries = |name: &String| find_stream_end(&read_file(disk, name)) > 512;
     let names = disk.list().unwrap().into_iter();
     names.filter(|name| name.starts_with("log-")).filter(has_entries).collect()
 }

@@ -1,7 +1,10 @@
 //! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
+use std::sync::Arc;
+
+use zledger_consensus::HardState;
 use zledger_replica::{NodeInput, Ports, Recovery};
-use zledger_storage::{Disk, Fault};
+use zledger_storage::{Disk, Fault, Log, find_stream_end};
 use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
 
 use crate::damage::{list_segments, read_file};
@@ -184,7 +187,7 @@ fn destroy_last_physical_sectors(damaged_count: usize) -> Region {
     let locate_end = |region: &Region, index: usize| {
         let disk = &region.machines[index].disk;
         let name = list_segments(disk).pop().unwrap();
-        (read_file(disk, &name).iter().rposition(|&byte| byte != 0).unwrap(), name)
+        (find_stream_end(&read_file(disk, &name)), name)
     };
     while !region.list_indexes().all(|index| (5000..7500).contains(&locate_end(&region, index).0)) {
         region.send_transfers(4);
@@ -207,12 +210,32 @@ fn destroyed_physical_sector_of_a_minority_loses_nothing() {
     region.check_history();
 }
 
-/// A known issue: a batch shares its first physical sector with acknowledged entries.
 #[test]
-#[should_panic(expected = "acknowledged entries are on no disk")]
 fn destroyed_physical_sector_of_every_voter_loses_nothing() {
     let mut region = destroy_last_physical_sectors(3);
     assert!(region.list_indexes().all(|index| region.get_status(index).storage.damage_count > 0));
     assert!(region.is_ready(0), "acknowledged entries are on no disk");
+    region.check_history();
+}
+
+/// If a batch and its copy are both destroyed, no disk shows that it was not acknowledged.
+#[test]
+fn power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing() {
+    let mut region = Region::create(3, 100);
+    region.kill_all();
+    for index in region.list_indexes() {
+        let disk = region.machines[index].disk.clone();
+        let (mut writer, _) = Log::open(Arc::new(disk.clone()), region.settings.log).unwrap();
+        let hard_state = writer.get_hard_state();
+        writer.append(&HardState { term: hard_state.term + 1, ..hard_state }, &[]).unwrap();
+        disk.set_fault(Some(Fault::FailAfter(2)));
+        writer.sync().unwrap_err();
+        assert!(disk.destroy_unsynced_sectors(index as u64, usize::MAX) >= 2);
+        region.cut_power(index, 0);
+    }
+    region.start_all();
+    region.run_for(15_000);
+    assert!(region.list_indexes().all(|index| !region.is_ready(index)));
+    region.machines.iter().for_each(|machine| machine.ports.send(NodeInput::AttestDisk));
     region.check_history();
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zledger_replica::{DiskOrigin, Recovery, format_directory};
-use zledger_storage::{Disk, MemoryDisk};
+use zledger_storage::{Disk, MemoryDisk, find_stream_end};
 use zledger_types::{Amount, BankId, Request, SupplyChange, TransferId};
 
 use crate::damage::{
@@ -272,11 +272,11 @@ fn scrub_position_of_an_earlier_cluster_causes_no_quarantine() {
     region.check_history();
 }
 
-/// Overwrites the active segment with zeros from its last written 4 KiB page on.
+/// Overwrites the active segment with zeros from its last written 4 KiB page on, with its copies.
 fn zero_last_page(disk: &MemoryDisk) {
     let name = list_segments(disk).pop().unwrap();
     let mut contents = read_file(disk, &name);
-    let last_offset = contents.iter().rposition(|&byte| byte != 0).unwrap();
+    let last_offset = find_stream_end(&contents) - 1;
     contents[(last_offset / 4096 * 4096).max(512)..].fill(0);
     write_file(disk, &name, &contents);
 }
@@ -286,8 +286,7 @@ fn zeroed_end_of_the_log_makes_the_replica_behind() {
     for replica_count in [1, 3] {
         let mut region = Region::create(replica_count, 0);
         let get_written_length = |disk: &MemoryDisk| {
-            let contents = read_file(disk, list_segments(disk).last().unwrap());
-            contents.iter().rposition(|&byte| byte != 0).unwrap()
+            find_stream_end(&read_file(disk, list_segments(disk).last().unwrap()))
         };
         while !(6000..7000).contains(&get_written_length(&region.machines[0].disk)) {
             region.send_transfers(4);

@@ -1,6 +1,6 @@
 //! A deterministic in-memory [`Disk`] that models power loss and I/O errors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io, mem};
@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{Disk, File, SECTOR_SIZE, validate_name};
+use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
 
 /// An injected failure. It lasts until [`MemoryDisk::set_fault`] or [`MemoryDisk::crash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +53,23 @@ impl MemoryDisk {
             });
         }
         *state = DiskState::from_names(names, state.crash_count + 1);
+    }
+
+    /// Models a device that is interrupted while it rewrites physical sectors: in each file, up to
+    /// `max_count` of those with unsynced writes become garbage or zeros. [`Self::crash`] must
+    /// follow. Returns how many were destroyed.
+    pub fn destroy_unsynced_sectors(&self, seed: u64, max_count: usize) -> usize {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let state = self.state.lock();
+        let inodes = state.names.values();
+        inodes.map(|inode| inode.lock().destroy_unsynced_sectors(&mut rng, max_count)).sum()
+    }
+
+    /// Fails each read of the physical sector at `offset`, until a write replaces all of it.
+    pub fn make_unreadable(&self, name: &str, offset: usize) -> io::Result<()> {
+        let inode = self.state.lock().get_inode(name)?;
+        inode.lock().unreadable_offsets.insert(offset - offset % PHYSICAL_SECTOR_SIZE);
+        Ok(())
     }
 
     /// Returns an independent directory with the current contents, all of them durable.
@@ -210,6 +227,8 @@ struct Inode {
     earlier_lengths: Vec<usize>,
     /// By sector offset, oldest first. Bytes that are absent from a version are zero.
     earlier_sectors: BTreeMap<usize, Vec<Vec<u8>>>,
+    /// The offsets of the physical sectors that cannot be read.
+    unreadable_offsets: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -236,6 +255,24 @@ impl Inode {
             self.resize(end);
         }
         self.data[offset..end].copy_from_slice(data);
+        self.unreadable_offsets.retain(|&it| it < offset || it + PHYSICAL_SECTOR_SIZE > end);
+    }
+
+    fn destroy_unsynced_sectors(&mut self, rng: &mut SmallRng, max_count: usize) -> usize {
+        let offsets = self.earlier_sectors.keys().filter(|&&offset| offset < self.data.len());
+        let offsets = offsets.map(|offset| offset - offset % PHYSICAL_SECTOR_SIZE);
+        let mut offsets = Vec::from_iter(BTreeSet::from_iter(offsets));
+        let count = max_count.min(offsets.len());
+        for _ in 0..count {
+            let start = offsets.swap_remove(rng.random_range(0..offsets.len()));
+            let range = start..self.data.len().min(start + PHYSICAL_SECTOR_SIZE);
+            self.earlier_sectors.retain(|offset, _| !range.contains(offset));
+            match rng.random_bool(0.25) {
+                true => self.data[range].fill(0),
+                false => rng.fill(&mut self.data[range]),
+            }
+        }
+        count
     }
 
     /// `select_version` gets the number of earlier versions, and returns `None` for the current.
@@ -305,6 +342,13 @@ impl File for MemoryFile {
             let message = format!("{} has no {} bytes at offset {offset}", self.name, buffer.len());
             io::Error::new(io::ErrorKind::UnexpectedEof, message)
         })?;
+        let start = offset as usize - offset as usize % PHYSICAL_SECTOR_SIZE;
+        if let Some(it) =
+            inode.unreadable_offsets.range(start..offset as usize + buffer.len()).next()
+        {
+            let message = format!("{} is unreadable at offset {it}", self.name);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         buffer.copy_from_slice(source);
         Ok(())
     }

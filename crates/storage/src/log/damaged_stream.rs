@@ -125,7 +125,7 @@ fn has_correctable_header(file: &dyn File) -> bool {
         && (is_valid(&header) || flip_bit_until_valid(&mut header, is_valid))
 }
 
-fn accept_corruption<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn accept_corruption<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
         result => result.map(Some),

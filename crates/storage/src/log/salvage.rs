@@ -24,6 +24,7 @@ use super::damaged_stream::DamagedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::record::{Record, decode_record, get_record_size};
 use super::segment::{Segment, SegmentName};
+use super::tail_copy::restore_tail;
 use crate::Disk;
 use crate::format::StoredFile;
 
@@ -96,6 +97,9 @@ impl Salvage {
         };
         let (mut end, mut next_sequence) = (StreamEnd::Seal, 0);
         for name in names {
+            if name.first_index.is_none() {
+                salvage.is_damaged |= restore_tail(&*salvage.disk, name)?.is_some();
+            }
             let stream = DamagedStream::read(&*salvage.disk, name)?;
             let is_successor = name.sequence == next_sequence;
             let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
@@ -160,7 +164,7 @@ impl Salvage {
             }
             let (sequence, name) = &self.segments[run.segment_index];
             let file = StoredFile::open_unverified(&*self.disk, name)?;
-            let segment = Segment { sequence: *sequence, file };
+            let segment = Segment { sequence: *sequence, min_length: 0, file };
             let mut stream = Bytes::from(segment.read_stream(run.bytes.clone())?);
             byte_count += stream.len() as u64;
             while let Ok(record) = decode_record(&mut stream) {

@@ -14,7 +14,7 @@ use super::sector::{
 };
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
-use crate::format::{Magic, StoredFile, get_array};
+use crate::format::{Magic, StoredFile, encode_header, get_array};
 
 const MAGIC: Magic = *b"ZLLOGSEG";
 const TEMPORARY_NAME: &str = "log.tmp";
@@ -57,6 +57,8 @@ impl Display for SegmentName {
 #[derive(Debug)]
 pub(super) struct Segment {
     pub sequence: u64,
+    /// The least length of the file that [`Self::open`] accepts.
+    pub min_length: u64,
     pub file: StoredFile,
 }
 
@@ -67,7 +69,7 @@ impl Segment {
         file.bypass_cache();
         file.allocate(size)?;
         file.publish_as(disk, SegmentName { sequence, first_index: None }.to_string())?;
-        Ok(Self { sequence, file })
+        Ok(Self { sequence, min_length: size, file })
     }
 
     pub fn open(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
@@ -81,13 +83,16 @@ impl Segment {
             let cause = format!("the length is not a multiple of {SECTOR_SIZE} of at least {size}");
             return Err(file.report_corruption(length, cause));
         }
-        Ok(Self { sequence, file })
+        Ok(Self { sequence, min_length: size, file })
     }
 
-    /// Stores the file's length, which must be durable, as the least that [`Self::open`] accepts.
-    pub fn record_length(&self) -> io::Result<()> {
-        self.file.write_header(MAGIC, [self.sequence, self.file.get_length()?])?;
-        self.file.sync()
+    pub fn encode_header(sequence: u64, min_length: u64) -> Vec<u8> {
+        encode_header(MAGIC, [sequence, min_length])
+    }
+
+    /// Stores `min_length`, without a sync. The file must durably have that length.
+    pub fn write_header(&self) -> io::Result<()> {
+        self.file.write_header(MAGIC, [self.sequence, self.min_length])
     }
 
     /// Gives the segment its sealed name. Recovery repeats the rename if a crash reverts it.

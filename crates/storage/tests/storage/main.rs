@@ -1,6 +1,7 @@
 //! Seeded crash, corruption and concurrency tests against simple models.
 
 mod derived;
+mod destroyed_sectors;
 mod disk;
 mod index;
 mod log;

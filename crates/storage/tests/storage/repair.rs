@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{
-    Disk, Log, LogOptions, LogRepair, MemoryDisk, RepairStep, Salvage, ScrubCursor,
+    Disk, Log, LogOptions, LogRepair, MemoryDisk, RepairStep, Salvage, ScrubCursor, find_stream_end,
 };
 
 use crate::support::*;
@@ -173,8 +173,7 @@ fn one_flipped_bit_needs_no_peer_and_loses_no_tail() {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut log = WrittenLog::generate(rng);
         for name in log.disk.list().unwrap() {
-            let last_offset =
-                read_file(&log.disk, &name).iter().rposition(|&byte| byte != 0).unwrap();
+            let last_offset = find_stream_end(&read_file(&log.disk, &name)) - 1;
             let offsets = [last_offset, rng.random_range(0..=last_offset)];
             flip_bit(&log.disk, &name, offsets[seed as usize % 2]);
         }

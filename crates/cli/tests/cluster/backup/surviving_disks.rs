@@ -126,13 +126,20 @@ async fn attested_majority_does_not_override_a_host_that_the_restore_left_out() 
     assert_complete_restore(&cluster, &replicas).await;
 }
 
+/// Zeroes the slots of the active segment `log`. Returns the offset of its stream's last byte.
+fn erase_copies_of_log_end(log: &mut [u8]) -> usize {
+    let end_offset = zledger_storage::find_stream_end(log);
+    log[end_offset..].fill(0);
+    end_offset - 1
+}
+
 #[tokio::test]
 async fn damaged_directory_is_no_obstacle_once_its_replica_has_rejoined() {
     let (cluster, replicas) = stop_region(3).await;
     let replica = &replicas[0];
     let path = cluster.load_config(replica).data_directory.join("log-0000000000");
     let mut log = fs::read(&path).unwrap();
-    let last_offset = log.iter().rposition(|&byte| byte != 0).unwrap();
+    let last_offset = erase_copies_of_log_end(&mut log);
     assert!(last_offset > 1024, "the log has an intact sector");
     log[last_offset] ^= 5;
     fs::write(path, log).unwrap();
@@ -261,7 +268,7 @@ async fn attested_majority_does_not_override_a_host_whose_log_is_under_repair() 
     cluster.kill_replicas(&replicas).await;
     let path = cluster.load_config(&replicas[0]).data_directory.join("log-0000000000");
     let mut log = fs::read(&path).unwrap();
-    let end_offset = log.iter().rposition(|&byte| byte != 0).unwrap();
+    let end_offset = erase_copies_of_log_end(&mut log);
     // No peer has the entries of this sector, so the repair cannot end.
     log[end_offset - 2048] ^= 5;
     fs::write(path, log).unwrap();

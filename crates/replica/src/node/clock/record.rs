@@ -14,7 +14,7 @@ use super::sample::{Reading, Sample, find_median, has_agreement};
 use super::{MAX_REGION_AGE_MS, RegionClock};
 use crate::Ports;
 use crate::context::Context;
-use crate::hint_file::{load_hint, store_hint};
+use crate::hint_file::{load_hint, replace_hint};
 
 const FILE_NAME: &str = "region-time";
 /// The key of the sample that a restart derives from the disk. No region has it.
@@ -82,8 +82,7 @@ impl TimeRecord {
             witnessed_ms,
             height,
         ];
-        store_hint(disk, FILE_NAME, fields.map(u64::to_le_bytes).as_flattened())?.sync()?;
-        disk.sync_directory()
+        replace_hint(disk, FILE_NAME, fields.map(u64::to_le_bytes).as_flattened())
     }
 }
 
