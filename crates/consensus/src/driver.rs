@@ -128,7 +128,7 @@ impl<L: LogSource> Consensus<L> {
         } else {
             self.tick_election();
         }
-        self.election.is_attested &= self.get_leader().is_none();
+        self.expire_attestation();
         self.announce_presence();
     }
 
@@ -161,6 +161,9 @@ impl<L: LogSource> Consensus<L> {
             Body::VoteRequest { kind, last, counts_behind } => {
                 self.report_log_end(from, last.term);
                 self.report_commit(from);
+                if self.election.is_attested {
+                    self.send(from, Body::Attested);
+                }
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -185,6 +188,7 @@ impl<L: LogSource> Consensus<L> {
                 self.report_log_end(from, term);
                 self.infer_log_end(sender);
             }
+            Body::Attested => self.election.is_attested = true,
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::Committed(position) => {
                 self.record_reported_commit(sender, position);

@@ -76,6 +76,8 @@ pub(crate) enum Body {
     /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
     /// request or an announcement in a group that was restored, also if the sender cannot vote.
     LogEnd(Position),
+    /// Precedes the reply to a vote request if the sender may be proven only by an attestation.
+    Attested,
 }
 
 /// Identifies an entry. The default is the position before the first entry.
@@ -150,6 +152,11 @@ impl Message {
     /// Returns whether the message reports the end of a log, which releases 0.1 and 0.2 cannot decode.
     pub fn is_log_end(&self) -> bool {
         matches!(self.body, Body::LogEnd(_))
+    }
+
+    /// Returns whether the message reports an attestation, which releases 0.1 and 0.2 cannot decode.
+    pub fn is_attestation_notice(&self) -> bool {
+        self.body == Body::Attested
     }
 
     /// Returns the entries that the message carries, for the caller's accounting.

@@ -36,7 +36,7 @@ pub(super) struct Election {
     grants: Vec<Sender>,
     pub restore: RestoreEvidence,
     pub reported_commits: ReportedCommits,
-    /// Whether an operator has attested this member's disk since it last knew a leader.
+    /// Whether the next election may rest on an attestation of this member's disk, or of a voter's.
     pub is_attested: bool,
 }
 
@@ -263,6 +263,8 @@ impl<L: LogSource> Consensus<L> {
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         match quorum {
+            // Only attestations prove restored voters. Those of release 0.2 do not report them.
+            PreVoteQuorum::Proven if self.ends_with_restore() => self.record_electorate(&[]),
             PreVoteQuorum::Proven => {}
             PreVoteQuorum::AllVoters => self.record_electorate(&grants),
             PreVoteQuorum::Attested => self.record_electorate(&[]),

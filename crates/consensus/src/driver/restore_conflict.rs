@@ -174,7 +174,7 @@ impl<L: LogSource> Consensus<L> {
         members.without(self.config.member).iter().filter(is_uncompared).collect()
     }
 
-    fn ends_with_restore(&self) -> bool {
+    pub(super) fn ends_with_restore(&self) -> bool {
         let last = self.get_position(self.raft.raft_log.last_index());
         last.term >= TERMS_PER_RESTORE
             && is_restored_between(self.get_position(last.index - 1).term, last.term)

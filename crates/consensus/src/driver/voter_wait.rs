@@ -25,7 +25,7 @@ pub(super) struct Electorate {
 pub(super) enum PreVoteQuorum {
     Proven,
     AllVoters,
-    /// A proven quorum whose candidate was attested. If the statement was false, a voter may hold
+    /// A proven quorum with an attested member. If the statement was false, a voter may hold
     /// entries and terms that no granting one remembers.
     Attested,
 }
@@ -106,6 +106,15 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn mark_unproven_election(&mut self) {
         if self.electorate.term == self.raft.term {
             self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());
+        }
+    }
+
+    /// An attestation counts until a leader has committed the second entry of its term, which is the
+    /// mark of an unproven election. One that fails earlier may leave no mark.
+    pub(super) fn expire_attestation(&mut self) {
+        if self.election.is_attested && self.get_leader().is_some() {
+            let previous = self.get_position(self.raft.raft_log.committed.saturating_sub(1));
+            self.election.is_attested = previous.term != self.raft.term;
         }
     }
 

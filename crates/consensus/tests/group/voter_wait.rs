@@ -1,6 +1,6 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust};
+use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust, Urgency};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -160,4 +160,49 @@ fn member_that_recorded_added_voters_refuses_a_candidate_that_missed_them() {
     (0..2).for_each(|member| cluster.get_member(member).recorded_voters = Some(recorded));
     cluster.start_members(&[0, 1, 2]);
     cluster.assert_leaderless();
+}
+
+/// Returns a group of 7 after a power cut, in which 6 is gone and 0 to 3 are attested.
+fn attest_majority(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&[0, 1, 2, 3, 4, 5]);
+    (0..4).for_each(|member| cluster.get_process(member).consensus.attest_disk());
+    cluster
+}
+
+#[test]
+fn election_by_attested_voters_is_marked_whoever_wins_it() {
+    let mut leaders = Vec::new();
+    for seed in 0..20 {
+        let mut cluster = attest_majority(seed);
+        cluster.assert_convergence();
+        leaders.extend(cluster.find_leader());
+        // The first mark is that of the group's creation.
+        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+        cluster.crash_members(&[cluster.find_leader().unwrap()]);
+        cluster.assert_convergence();
+        assert_eq!(list_resumptions(&cluster).len(), 2, "seed {seed}: a failover was marked");
+    }
+    assert!(leaders.iter().any(|&leader| leader >= 4), "{leaders:?}");
+}
+
+#[test]
+fn election_by_attested_voters_is_marked_if_the_first_leader_replicates_nothing() {
+    for seed in 0..10 {
+        let mut cluster = attest_majority(seed);
+        cluster.get_process(4).consensus.attest_disk();
+        cluster.wait_until(|cluster| cluster.find_leader().is_some());
+        let (leader, _) = cluster.get_roles();
+        for _ in 0..u64::from(cluster.options.election_ticks) / 2 * STEPS_PER_TICK {
+            for packets in cluster.network.values_mut() {
+                packets.retain(|it| it.message.get_urgency() != Urgency::Quorum);
+            }
+            cluster.run_step();
+        }
+        cluster.network.clear();
+        cluster.crash_members(&[leader]);
+        cluster.assert_convergence();
+        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+    }
 }

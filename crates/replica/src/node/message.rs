@@ -141,7 +141,9 @@ pub enum NodeMessage {
 impl NodeMessage {
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Consensus(message) if message.is_log_end() => ProtocolVersion::V3,
+            Self::Consensus(message) if message.is_log_end() || message.is_attestation_notice() => {
+                ProtocolVersion::V3
+            }
             Self::Consensus(message) => find_entry_version(message.get_entries()),
             Self::Forward { submission, .. } => {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))

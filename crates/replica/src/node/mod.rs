@@ -94,7 +94,16 @@ pub struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(context: Arc<Context>, consensus: Consensus<LogReader>, seed: u64) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        mut consensus: Consensus<LogReader>,
+        seed: u64,
+    ) -> Self {
+        // The marker keeps the trust of an attested disk, but not its cause.
+        if context.health.get_unrecorded_attestation().is_some() && consensus.get_status().is_proven
+        {
+            consensus.attest_disk();
+        }
         Self {
             dispatched_height: context.history.get_height(),
             fanout: Fanout::new(context.replica_count()),

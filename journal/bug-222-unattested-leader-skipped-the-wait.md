@@ -1,0 +1,21 @@
+# Bug 222: an unattested leader skipped the wait for the other regions
+
+**Found by** an independent test of restores.
+
+**How it showed.** Six of seven hosts were restored with `--accept-rollback`, and four were attested. One of the
+other two won the election. It settled a transfer half a second before the alarm, from a balance that the lost blocks
+had already paid to a reachable region.
+
+**Cause.** An election counted as unproven only if the *candidate* was attested. The grants of attested voters
+looked like any proven ones. The same held after a power cut with a false attestation. The flag was also lost by a
+restart before the election, and by hearing of a first leader that then failed without replicating its mark.
+
+**Fix.** An attested voter says so before it answers a vote request (protocol version 3). The flag lasts until a
+leader has committed the second entry of its term, and a start sets it again while the attestation is unrecorded.
+The first election after a restore is always marked, whatever the voters' release.
+
+**Tests.** `voter_wait::election_by_attested_voters_is_marked_*` in `crates/consensus/tests/group`, and
+`election_is_marked_as_unproven_if_the_attested_replicas_restart_before_it` in `replica`.
+
+**Cost.** Every election with an attested voter now holds writes until the other regions answer, for at most 10 s,
+and has the other effects of an unproven one. Before, only those that an attested replica won did.
