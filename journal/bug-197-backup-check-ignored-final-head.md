@@ -13,3 +13,8 @@ backup of a chain that did not survive, which can have credits of refunded holds
 **Test.** `accepted_rollback::backup_must_contain_the_final_head_by_which_a_peer_released_a_hold`.
 
 **Cost.** One head in the snapshot for each stopped channel.
+
+**A later final head replaces an earlier one.** A review asked whether that can hide a credit; this answer is from
+reading the code. Only the endings of holds store a head, and `RecordFinalHead` does not. All final heads of one
+chain have the same decisions. Another chain answers only after its operator has repeated `resume-local-writes`,
+which selects it, so the check must then require that one.

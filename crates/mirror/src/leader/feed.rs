@@ -88,10 +88,7 @@ impl Feed {
         session_ids: &mut SessionId,
     ) {
         self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbox));
-        self.pending_pulls.retain(|&(region, _), &mut at_ms| {
-            context.now_ms < at_ms + PROBE_DELAY_MS
-                || !context.poll_is_drained(region, Lane::Control, at_ms)
-        });
+        self.remove_lost_pulls(context);
         heights.retain(|&holder, &mut height| {
             height < head.accounts_height && !self.scans.values().any(|s| s.has_holder(holder))
         });
@@ -106,6 +103,22 @@ impl Feed {
         if !context.should_defer {
             self.start_scan_if_needed(context.now_ms, uncovered, session_ids);
         }
+    }
+
+    /// The reply to a probe shows that the link works now. A flapping one may fail again before the
+    /// next timeout, so a pull that the origin has missed is repeated at once.
+    fn remove_lost_pulls(&mut self, context: &mut Context) {
+        self.pending_pulls.retain(|&(region, since_height), &mut at_ms| {
+            let is_lost = context.now_ms >= at_ms + PROBE_DELAY_MS
+                && context.poll_is_drained(region, Lane::Control, at_ms);
+            if is_lost
+                && region == self.origin
+                && let Some(gap) = self.gaps.get_mut(&since_height)
+            {
+                gap.pulled_at_ms = None;
+            }
+            !is_lost
+        });
     }
 
     fn send_deltas(

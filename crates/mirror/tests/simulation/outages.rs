@@ -129,3 +129,31 @@ fn connected_regions_advance_after_leader_changes_in_a_total_outage() {
         cluster.run_until_current(10_000, &[0, 1]);
     }
 }
+
+/// Each period brings a head of region 2, whose changes can be pulled only in the next one.
+fn assert_progress_in_each_period(up_ms: u64) {
+    for down_ms in [3000, 4000, 4500] {
+        let (mut cluster, mut numbers) = (start_loaded_cluster(&[200; 3]), Vec::new());
+        for _ in 0..10 {
+            for (is_cut_off, duration_ms) in [(true, down_ms), (false, up_ms)] {
+                cluster.regions[2].is_cut_off = is_cut_off;
+                run_with_reads(&mut cluster, duration_ms);
+            }
+            numbers.push(cluster.regions[0].view.readable_checkpoint);
+        }
+        let is_increasing = numbers.is_sorted_by(|earlier, later| earlier < later);
+        assert!(is_increasing, "remote reads froze at down_ms {down_ms}: {numbers:?}");
+    }
+}
+
+#[test]
+fn flapping_region_stops_the_readable_checkpoint_for_one_period_at_most() {
+    assert_progress_in_each_period(700);
+}
+
+/// A known issue. A head crosses the link in less time than a probe and a pull.
+#[test]
+#[should_panic(expected = "remote reads froze")]
+fn region_that_returns_too_briefly_for_a_pull_does_not_stop_the_readable_checkpoint() {
+    assert_progress_in_each_period(400);
+}
