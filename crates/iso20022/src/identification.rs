@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use uuid::Uuid;
 use zledger_api::Iso20022Payment;
 use zledger_types::{
-    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
+    MAX_BATCH_SIZE, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
 };
 
-use crate::digest::Digester;
+use crate::digest::{CountingDigester, Digester};
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
@@ -80,21 +80,16 @@ fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
     hash_ids(&[payment_type.as_str(), "TxId", id])
 }
 
-/// Returns the transfer id of a payment that has neither UETR nor `TxId`. `repeat_count` is the
-/// number of such payments with the same `end_to_end_id` that precede it in its message.
-pub(crate) fn derive_fallback_id(
+/// Iterates over the transfer ids of payments that have neither UETR nor `TxId`, by the number of
+/// such payments with the same `end_to_end_id` that precede them in their message.
+pub(crate) fn list_fallback_ids(
     payment_type: PaymentType,
     message_id: &str,
     end_to_end_id: &str,
-    repeat_count: usize,
-) -> TransferId {
-    hash_ids(&[
-        payment_type.as_str(),
-        "MsgId",
-        message_id,
-        end_to_end_id,
-        &repeat_count.to_string(),
-    ])
+) -> impl Iterator<Item = TransferId> + use<> {
+    let mut digester =
+        CountingDigester::new(&[payment_type.as_str(), "MsgId", message_id, end_to_end_id]);
+    (0..MAX_BATCH_SIZE).map(move |_| convert_digest(digester.compute_next_digest()))
 }
 
 /// Reads a `Max35Text` id, which a report must be able to repeat unchanged.
@@ -125,5 +120,9 @@ fn parse_uetr(text: &str) -> Result<Uuid, StatusReason> {
 pub(crate) fn hash_ids(parts: &[&str]) -> TransferId {
     let mut digester = Digester::default();
     parts.iter().for_each(|part| digester.add_text(part));
-    uuid::Builder::from_custom_bytes(digester.finish()).into_uuid().into()
+    convert_digest(digester.finish())
+}
+
+fn convert_digest(digest: [u8; 16]) -> TransferId {
+    uuid::Builder::from_custom_bytes(digest).into_uuid().into()
 }

@@ -37,12 +37,15 @@ pub use instruction::{Instruction, Payment};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
 pub use quotation::QueryContext;
 pub use report::{ReportContext, StatusReport, TransactionReport};
-pub use resend::{create_lookup, extend_lookup, list_unknown_flagged_ids, resolve_payments};
+pub use resend::{
+    create_lookup, create_search, extend_lookup, list_unknown_flagged_ids, resolve_payments,
+};
 pub use routing::{Route, Router, RoutingContext};
 pub use saved_report::SavedReport;
+pub use search::{Search, SearchResults, SearchStep};
 pub use statement::Camt053Encoder;
 pub use status::{PaymentStatus, ReasonCode, StatusReason};
-pub use status_query::{QuerySearch, StatusQuery};
+pub use status_query::{StatusQuery, create_query_search};
 pub use summary::{ReportMismatch, ReportSummary, TransactionSummary};
 pub use xml::{MAX_DEPTH, MAX_ELEMENT_COUNT, XmlError};
 

@@ -5,7 +5,7 @@
 //! that the keys of the lookup have no newer record, so that concurrent messages see each other.
 //!
 //! Wherever a search is incomplete, ambiguous or unordered, nothing is paid or recorded, and the
-//! status says so. The exception is the depth of a [`Search`].
+//! status says so.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -17,9 +17,12 @@ use zledger_types::{
 };
 
 use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
-use crate::search::{MAX_SCAN_COUNT, Search, compute_record_limits};
+use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
+
+/// The number of a message's sequences whose ids are all part of its precondition after a scan.
+const MAX_GUARDED_SCAN_COUNT: usize = 4;
 
 /// What becomes of a payment.
 #[derive(Debug)]
@@ -36,7 +39,7 @@ pub(crate) enum Resolution {
     Unrecorded(PaymentStatus),
 }
 
-/// Returns the lookup whose result [`extend_lookup`] and [`resolve_payments`] need.
+/// Returns the lookup whose result [`resolve_payments`] needs.
 pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     let mut lookup =
         PaymentLookup { keys: compute_key_limits(payments), ..PaymentLookup::default() };
@@ -54,14 +57,29 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     // A concurrent message can record a payment under any of these ids.
     let keys = guarded_ids.iter().map(|&id| PaymentAttribute::TransferId(id).compute_key());
     lookup.keys.extend(keys.map(|key| (key, 0)));
-    lookup.keys.extend(compute_search_limits(payments));
+    let sequences = list_searched_instructions(payments).filter_map(Instruction::get_id_sequence);
+    lookup.keys.extend(sequences.map(|sequence| (sequence.compute_key(false), 0)));
     PaymentLookup { ids: ids.union(&guarded_ids).copied().collect(), ..lookup }
 }
 
-/// Searches for the payments' records from before protocol version 3, given the `records` of
-/// [`create_lookup`]. Returns whether that lookup has changed, and must be repeated once.
-pub fn extend_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool {
-    let limits = compute_search_limits(payments);
+/// Returns the search for the payments' records from before protocol version 3.
+pub fn create_search(payments: &[Payment]) -> Search {
+    let mut targets = HashMap::new();
+    for instruction in list_searched_instructions(payments) {
+        let Some((ids, sequence)) = instruction.sibling_ids.as_ref().zip(instruction.get_id_sequence())
+        else {
+            continue;
+        };
+        let create_target = || SearchTarget { sequence, known_ids: ids.clone(), amounts: None };
+        let target = targets.entry(ids[0]).or_insert_with(create_target);
+        target.amounts.get_or_insert_default().insert(instruction.amount);
+    }
+    Search { targets: targets.into_values().collect(), is_received: false }
+}
+
+/// Adds the `results` of [`create_search`] to what [`create_lookup`] returns. Returns whether that
+/// has changed.
+pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool {
     let (mut groups, mut indexes) = (Vec::<Vec<&mut Instruction>>::new(), HashMap::new());
     for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
         let Some(ids) = &instruction.sibling_ids else { continue };
@@ -69,47 +87,31 @@ pub fn extend_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool
         groups.resize_with(indexes.len(), Vec::new);
         groups[index].push(instruction);
     }
-    let scan_count = groups.extract_if(.., |group| group[0].has_all_sibling_ids()).count();
-    let scan_budget = MAX_SCAN_COUNT.saturating_sub(scan_count) * MAX_BATCH_SIZE;
-    let mut search = Search::new(records, limits, false, scan_budget);
-    // A payment with a record at its index is not paid again, so the other payments come first.
-    let is_resend = |instruction: &&mut Instruction| {
-        let found = records.get_by_id(instruction.id);
-        found.iter().any(|record| instruction.is_recorded_as(&record.transfer))
-    };
-    let resent_groups = Vec::from_iter(groups.extract_if(.., |it| it.iter().all(is_resend)));
+    let mut guarded_count = groups.extract_if(.., |group| group[0].has_all_sibling_ids()).count();
     let mut has_changed = false;
-    for groups in [groups, resent_groups] {
-        let sequences = Vec::from_iter(groups.iter().map(|group| {
-            let amounts = HashSet::<_>::from_iter(group.iter().map(|it| it.amount));
-            let known_ids = collect_sibling_ids(group[0]);
-            let is_needed =
-                move |it: &Transfer| amounts.contains(&it.amount) && !known_ids.contains(&it.id);
-            (group[0].get_id_sequence().expect("each group has sibling ids"), is_needed)
-        }));
-        for (group, found) in groups.into_iter().zip(search.search_sequences(&sequences)) {
-            let known_ids = collect_sibling_ids(group[0]);
-            let new_ids = found.ids.iter().filter(|id| !known_ids.contains(id));
-            let ids = group[0].sibling_ids.as_deref().unwrap_or_default();
-            let ids: Arc<[_]> = ids.iter().chain(new_ids).copied().collect();
-            has_changed |= ids.len() > known_ids.len();
-            group.into_iter().for_each(|it| it.sibling_ids = Some(ids.clone()));
-        }
+    for group in groups {
+        let sequence = group[0].get_id_sequence().expect("each group has sibling ids");
+        let Some(result) = results.0.get(&sequence) else { continue };
+        let known_ids = group[0].sibling_ids.as_deref().unwrap_or_default();
+        let is_guarded = result.scan_depth.is_some() && guarded_count < MAX_GUARDED_SCAN_COUNT;
+        let ids: Arc<[_]> = if is_guarded {
+            guarded_count += 1;
+            sequence.list_ids().collect()
+        } else {
+            let known_set = HashSet::<_>::from_iter(known_ids);
+            let new_ids = result.ids.iter().filter(|id| !known_set.contains(id));
+            known_ids.iter().chain(new_ids).copied().collect()
+        };
+        has_changed |= ids.len() > known_ids.len();
+        group.into_iter().for_each(|it| it.sibling_ids = Some(ids.clone()));
     }
     has_changed
 }
 
-fn collect_sibling_ids(instruction: &Instruction) -> HashSet<TransferId> {
-    instruction.sibling_ids.iter().flat_map(|ids| ids.iter().copied()).collect()
-}
-
-/// Returns the number of records to read for [`extend_lookup`]. After a scan, the ids themselves
-/// are guarded, so that messages with a common `EndToEndId` do not contend for its key.
-fn compute_search_limits(payments: &[Payment]) -> BTreeMap<PaymentKey, usize> {
-    let instructions = payments.iter().flat_map(|payment| &payment.instruction);
-    let sequences =
-        instructions.filter(|it| !it.has_all_sibling_ids()).filter_map(|it| it.get_id_sequence());
-    compute_record_limits(sequences.map(|sequence| sequence.compute_key(false)))
+/// Omits the payments whose lookup has every id that they can have. Those ids are then guarded
+/// instead of the key of a common `EndToEndId`, for which messages would contend.
+fn list_searched_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction> {
+    payments.iter().flat_map(|payment| &payment.instruction).filter(|it| !it.has_all_sibling_ids())
 }
 
 /// Returns the number of records to read for each key.

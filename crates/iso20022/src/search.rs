@@ -1,30 +1,23 @@
 //! Finds the payments without UETR and `TxId` that were recorded before protocol version 3.
 //!
 //! Only the transfer id of such a record depends on its `MsgId`, together with an index below
-//! [`MAX_BATCH_SIZE`]. The records with one `EndToEndId` share a key. If it has few, their ids are
-//! compared with the id of every index. Otherwise all of those ids are looked up, which is a *scan*.
+//! [`MAX_BATCH_SIZE`], so the id of every index is derived. The records with one `EndToEndId` share a
+//! key. If the history lists their ids, those are compared with the derived ones. Otherwise all
+//! derived ids are looked up, which is a *scan*.
 //!
-//! The sequences of a message share a budget for each method. If they exceed it, each is searched
-//! from index 0 up to an equal *depth*, so that no ordinary message is refused for its size.
+//! A message can need 67 million ids, so the work is split into steps of a few milliseconds.
 
-use std::collections::BTreeMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use zledger_types::{
-    MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, Transfer, TransferId,
+    Amount, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords,
+    PaymentType, TransferId,
 };
 
-use crate::identification::derive_fallback_id;
+use crate::identification::list_fallback_ids;
 
-/// The number of complete scans for one message.
-pub(crate) const MAX_SCAN_COUNT: usize = 4;
-/// The number of ids that are derived for one message, to compare them with those of records.
-const COMPARISON_BUDGET: usize = 256 * MAX_BATCH_SIZE;
-/// The number of records to read of each key, if the message has at most `SMALL_KEY_COUNT` keys.
-const MIN_RECORD_LIMIT: usize = 4;
-const SMALL_KEY_COUNT: usize = 16;
-/// Otherwise: the largest number of records to read of one key, and of all keys.
-const MAX_RECORD_LIMIT: usize = 256;
-const RECORD_BUDGET: usize = 4 * MAX_BATCH_SIZE;
+const STEP_SEQUENCE_COUNT: usize = 8;
 
 /// What determines the transfer id of a payment without UETR and `TxId`, besides its index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -36,10 +29,8 @@ pub(crate) struct IdSequence {
 
 impl IdSequence {
     /// Iterates over the transfer ids, from index 0.
-    pub fn list_ids(&self) -> impl Iterator<Item = TransferId> {
-        let Self { payment_type, message_id, end_to_end_id } = self;
-        (0..MAX_BATCH_SIZE)
-            .map(|it| derive_fallback_id(*payment_type, message_id, end_to_end_id, it))
+    pub fn list_ids(&self) -> impl Iterator<Item = TransferId> + use<> {
+        list_fallback_ids(self.payment_type, &self.message_id, &self.end_to_end_id)
     }
 
     /// Returns the key of the records that can have one of the ids.
@@ -49,92 +40,130 @@ impl IdSequence {
     }
 }
 
-/// Returns the number of records to read for each of `keys`, which has one item for each payment.
-pub(crate) fn compute_record_limits(
-    keys: impl Iterator<Item = PaymentKey>,
-) -> BTreeMap<PaymentKey, usize> {
-    let mut limits = BTreeMap::new();
-    keys.for_each(|key| *limits.entry(key).or_insert(0) += 1);
-    let extra_count = match limits.len() {
-        ..=SMALL_KEY_COUNT => MIN_RECORD_LIMIT,
-        key_count => (RECORD_BUDGET / key_count).min(MAX_RECORD_LIMIT),
-    };
-    limits.values_mut().for_each(|limit| *limit += extra_count);
-    limits
+/// The records of one sequence that a search must find.
+pub(crate) struct SearchTarget {
+    pub sequence: IdSequence,
+    /// The ids that are looked up anyway.
+    pub known_ids: Arc<[TransferId]>,
+    /// If present, records with other amounts need not be found.
+    pub amounts: Option<HashSet<Amount>>,
 }
 
-/// The result of a lookup with the limits of [`compute_record_limits`].
-pub(crate) struct Search<'a> {
-    records: &'a PaymentRecords,
-    limits: BTreeMap<PaymentKey, usize>,
-    is_received: bool,
-    scan_budget: usize,
-    comparison_budget: usize,
+/// The search for the records of one message.
+pub struct Search {
+    pub(crate) targets: Vec<SearchTarget>,
+    pub(crate) is_received: bool,
 }
 
-/// The ids of a sequence to look up. They include that of each needed record below index `depth`.
+/// A part of a [`Search`] that is independent of the others.
+pub struct SearchStep(Vec<(IdSequence, Method)>);
+
+enum Method {
+    /// Compares every id with these, which are sorted.
+    Comparison(Vec<TransferId>),
+    /// Looks up the ids below this index.
+    Scan(usize),
+}
+
+/// The ids that a [`Search`] or one of its steps has found for each sequence.
+#[derive(Default)]
+pub struct SearchResults(pub(crate) HashMap<IdSequence, SearchResult>);
+
 pub(crate) struct SearchResult {
     pub ids: Vec<TransferId>,
-    pub depth: usize,
+    /// The number of ids that were looked up, if the sequence was scanned.
+    pub scan_depth: Option<usize>,
 }
 
-impl<'a> Search<'a> {
-    /// All scans together return at most `scan_budget` ids.
-    pub fn new(
-        records: &'a PaymentRecords,
-        limits: BTreeMap<PaymentKey, usize>,
-        is_received: bool,
-        scan_budget: usize,
-    ) -> Self {
-        Self { records, limits, is_received, scan_budget, comparison_budget: COMPARISON_BUDGET }
+impl Search {
+    /// Returns whether no transfer id depends on a `MsgId`.
+    pub fn is_empty(&self) -> bool {
+        self.targets.is_empty()
     }
 
-    /// Searches each sequence for the records that its predicate selects, within the budgets that
-    /// earlier calls have left.
-    pub fn search_sequences(
-        &mut self,
-        sequences: &[(IdSequence, impl Fn(&Transfer) -> bool)],
-    ) -> Vec<SearchResult> {
-        let record_ids = Vec::from_iter(
-            sequences.iter().map(|(sequence, is_needed)| self.list_record_ids(sequence, is_needed)),
-        );
-        let scan_count = record_ids.iter().filter(|ids| ids.is_none()).count();
-        let comparison_count = record_ids.iter().flatten().filter(|ids| !ids.is_empty()).count();
-        let scan_depth = allocate_depth(&mut self.scan_budget, scan_count);
-        let comparison_depth = allocate_depth(&mut self.comparison_budget, comparison_count);
-        let search_sequence = |((sequence, _), ids): (&(IdSequence, _), Option<Vec<_>>)| match ids {
-            None => {
-                let ids = sequence.list_ids().take(scan_depth).collect();
-                SearchResult { ids, depth: scan_depth }
+    /// Returns the lookup whose result [`Self::create_steps`] needs.
+    pub fn create_lookup(&self) -> PaymentLookup {
+        let keys = self.targets.iter().map(|it| it.sequence.compute_key(self.is_received));
+        PaymentLookup { listed_keys: keys.collect(), ..PaymentLookup::default() }
+    }
+
+    /// The scans share `scan_budget` ids equally, and are incomplete if that is too few.
+    pub fn create_steps(self, records: &PaymentRecords, scan_budget: usize) -> Vec<SearchStep> {
+        let (mut items, mut scanned) = (Vec::new(), Vec::new());
+        for SearchTarget { sequence, known_ids, amounts } in self.targets {
+            match records.listings.get(&sequence.compute_key(self.is_received)) {
+                None => {}
+                Some(None) => scanned.push(sequence),
+                Some(Some(listing)) => {
+                    let known_ids = HashSet::<_>::from_iter(known_ids.iter());
+                    let needed = listing.iter().filter(|(id, amount)| {
+                        amounts.as_ref().is_none_or(|it| it.contains(amount))
+                            && !known_ids.contains(id)
+                    });
+                    let mut ids = Vec::from_iter(needed.map(|&(id, _)| id));
+                    ids.sort_unstable();
+                    items.extend((!ids.is_empty()).then_some((sequence, Method::Comparison(ids))));
+                }
             }
-            Some(ids) if ids.is_empty() => SearchResult { ids, depth: MAX_BATCH_SIZE },
-            Some(ids) => {
-                let derived = sequence.list_ids().take(comparison_depth);
-                let found = derived.filter(|id| ids.binary_search(id).is_ok()).take(ids.len());
-                SearchResult { ids: found.collect(), depth: comparison_depth }
-            }
+        }
+        let depth = (scan_budget / scanned.len().max(1)).min(MAX_BATCH_SIZE);
+        items.extend(scanned.into_iter().map(|sequence| (sequence, Method::Scan(depth))));
+        let step_count = items.len().div_ceil(STEP_SEQUENCE_COUNT);
+        let mut items = items.into_iter();
+        let create_step = |_| SearchStep(items.by_ref().take(STEP_SEQUENCE_COUNT).collect());
+        (0..step_count).map(create_step).collect()
+    }
+}
+
+impl SearchStep {
+    /// Returns the ids that may have a record, and their lookup for [`SearchResults::retain_recorded`].
+    pub fn derive_ids(self) -> (SearchResults, PaymentLookup) {
+        let derive_ids = |(sequence, method): (IdSequence, Method)| {
+            let derived = sequence.list_ids();
+            let (ids, scan_depth) = match method {
+                Method::Comparison(ids) => (select_ids(derived, &ids), None),
+                Method::Scan(depth) => (derived.take(depth).collect(), Some(depth)),
+            };
+            (sequence, SearchResult { ids, scan_depth })
         };
-        sequences.iter().zip(record_ids).map(search_sequence).collect()
-    }
-
-    /// Returns the sorted ids of the needed records, or `None` if the key has more than were read.
-    fn list_record_ids(
-        &self,
-        sequence: &IdSequence,
-        is_needed: impl Fn(&Transfer) -> bool,
-    ) -> Option<Vec<TransferId>> {
-        let key = sequence.compute_key(self.is_received);
-        let records = self.records.get_by_key(key);
-        let transfers = records.iter().map(|record| &record.transfer);
-        let mut ids = Vec::from_iter(transfers.filter(|it| is_needed(it)).map(|it| it.id));
-        ids.sort_unstable();
-        (records.len() < self.limits[&key]).then_some(ids)
+        let results = SearchResults(self.0.into_iter().map(derive_ids).collect());
+        let ids = results.0.values().flat_map(|result| &result.ids).copied().collect();
+        (results, PaymentLookup { ids, ..PaymentLookup::default() })
     }
 }
 
-/// Returns the number of ids for each of `sequence_count` sequences, and deducts them from `budget`.
-fn allocate_depth(budget: &mut usize, sequence_count: usize) -> usize {
-    let depth = (*budget / sequence_count.max(1)).min(MAX_BATCH_SIZE);
-    *budget -= depth * sequence_count;
-    depth
+impl SearchResults {
+    /// Returns whether no sequence needed a step.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the ids that `records` lack.
+    pub fn retain_recorded(&mut self, records: &PaymentRecords) {
+        for SearchResult { ids, .. } in self.0.values_mut() {
+            ids.retain(|&id| !records.get_by_id(id).is_empty());
+            ids.shrink_to_fit();
+        }
+    }
+}
+
+impl Extend<Self> for SearchResults {
+    fn extend<T: IntoIterator<Item = Self>>(&mut self, results: T) {
+        self.0.extend(results.into_iter().flat_map(|it| it.0));
+    }
+}
+
+/// Returns those of `ids` that `sorted_ids` has. A bit set of 16-bit prefixes excludes most.
+fn select_ids(ids: impl Iterator<Item = TransferId>, sorted_ids: &[TransferId]) -> Vec<TransferId> {
+    let locate_bit = |id: &TransferId| {
+        let prefix = usize::from(u16::from_le_bytes([id.0[0], id.0[1]]));
+        (prefix / 64, 1_u64 << (prefix % 64))
+    };
+    let mut words = [0; 1024];
+    sorted_ids.iter().map(locate_bit).for_each(|(index, mask)| words[index] |= mask);
+    let is_selected = |id: &TransferId| {
+        let (index, mask) = locate_bit(id);
+        words[index] & mask != 0 && sorted_ids.binary_search(id).is_ok()
+    };
+    ids.filter(is_selected).take(sorted_ids.len()).collect()
 }

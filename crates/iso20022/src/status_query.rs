@@ -3,12 +3,12 @@
 //! A payment that is not found is never reported as rejected. It may be on its way, in another
 //! region, or recorded under an id that the query omits.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use uuid::Uuid;
 use zledger_types::{
-    BankId, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, SharedId, Transfer,
-    TransferId, TransferRecord, is_placeholder,
+    BankId, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, SharedId,
+    Transfer, TransferId, TransferRecord, is_placeholder,
 };
 
 use crate::digest::compute_message_digest;
@@ -16,16 +16,14 @@ use crate::identification::read_id;
 use crate::payment::list_transactions;
 use crate::quotation::{QueryContext, Quotation};
 use crate::resemblance::is_paid;
-use crate::search::{IdSequence, Search, SearchResult, compute_record_limits};
+use crate::search::{IdSequence, Search, SearchResults, SearchTarget};
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
 
 /// The number of transfer ids of a `MsgId` and `EndToEndId` that are looked up without a
-/// [`QuerySearch`]: for a whole pacs.028, and at least for one `TxInf`.
+/// [`Search`]: for a whole pacs.028, and at least for one `TxInf`.
 const SIBLING_ID_BUDGET: usize = 256;
 const MIN_SIBLING_ID_COUNT: usize = 2;
-/// The smallest depth of a [`QuerySearch`] after which a payment is reported as not received.
-const MIN_SEARCH_DEPTH: usize = 256;
 
 /// One `TxInf`.
 #[derive(Debug)]
@@ -35,7 +33,7 @@ pub struct StatusQuery {
     /// Whether the query has the ids from which a new payment's transfer id is derived.
     is_complete: bool,
     is_truncated: bool,
-    /// Whether a [`QuerySearch`] was below [`MIN_SEARCH_DEPTH`].
+    /// Whether a scan of a [`Search`] omitted some indexes.
     is_search_incomplete: bool,
     /// Each id that the payment can have.
     candidate_ids: Vec<TransferId>,
@@ -51,76 +49,40 @@ pub struct StatusQuery {
     block_times_ms: BTreeMap<u64, u64>,
 }
 
-/// The further transfer ids that the payments of a pacs.028 can have, if they were recorded before
-/// protocol version 3.
-pub struct QuerySearch(HashMap<IdSequence, SearchResult>);
-
-impl QuerySearch {
-    /// Returns the keys of the bank that asks, with their limits, whose records [`Self::new`] needs.
-    pub fn compute_key_limits(
-        queries: &[StatusQuery],
-        is_received: bool,
-    ) -> BTreeMap<PaymentKey, usize> {
-        let sequences = queries.iter().flat_map(|query| &query.sequences);
-        compute_record_limits(sequences.map(|sequence| sequence.compute_key(is_received)))
-    }
-
-    /// Searches for those `queries` whose index `is_searched`. The scans get `max_id_count` ids.
-    pub fn new(
-        queries: &[StatusQuery],
-        is_searched: impl Fn(usize) -> bool,
-        records: &PaymentRecords,
-        is_received: bool,
-        max_id_count: usize,
-    ) -> Self {
-        let limits = Self::compute_key_limits(queries, is_received);
-        let mut search = Search::new(records, limits, is_received, max_id_count);
-        let searched = queries.iter().enumerate().filter(|&(index, _)| is_searched(index));
-        let sequences = HashSet::<_>::from_iter(searched.flat_map(|(_, query)| &query.sequences));
-        // The id at index 0 is a candidate of the query.
-        let sequences = Vec::from_iter(sequences.into_iter().map(|sequence| {
-            let first_id = sequence.list_ids().next();
-            (sequence.clone(), move |it: &Transfer| Some(it.id) != first_id)
-        }));
-        let results = search.search_sequences(&sequences);
-        let remove_first_id = |((sequence, _), mut result): ((IdSequence, _), SearchResult)| {
-            let first_id = sequence.list_ids().next();
-            result.ids.retain(|&id| Some(id) != first_id);
-            (sequence, result)
-        };
-        Self(sequences.into_iter().zip(results).map(remove_first_id).collect())
-    }
-
-    /// Iterates over the ids to look up.
-    pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
-        self.0.values().flat_map(|result| &result.ids).copied()
-    }
-
-    /// Adds the result to `queries`, given the `records` of their ids and [`Self::list_transfer_ids`].
-    pub fn update_queries<'a>(
-        mut self,
-        queries: impl Iterator<Item = &'a mut StatusQuery>,
-        records: &PaymentRecords,
-    ) {
-        for SearchResult { ids, .. } in self.0.values_mut() {
-            // One repeat makes a query ambiguous.
-            *ids =
-                Vec::from_iter(ids.iter().copied().find(|&id| !records.get_by_id(id).is_empty()));
-        }
-        for query in queries {
-            let candidates = query.candidate_ids.iter().flat_map(|&id| records.get_by_id(id));
-            let heights = candidates.map(|record| record.position.height);
-            let times_ms = heights.filter_map(|it| records.block_times_ms.get_key_value(&it));
-            query.block_times_ms.extend(times_ms);
-            for result in query.sequences.iter().filter_map(|sequence| self.0.get(sequence)) {
-                query.is_search_incomplete |= result.depth < MIN_SEARCH_DEPTH;
-                query.repeat_ids.extend(&result.ids);
-            }
-        }
-    }
+/// Returns the search for the further transfer ids that the payments of `queries` can have, if they
+/// were recorded before protocol version 3. It covers the payments that the bank has either sent or
+/// received.
+pub fn create_query_search<'a>(
+    queries: impl Iterator<Item = &'a StatusQuery>,
+    is_received: bool,
+) -> Search {
+    let sequences = HashSet::<_>::from_iter(queries.flat_map(|query| &query.sequences));
+    let create_target = |sequence: &IdSequence| SearchTarget {
+        sequence: sequence.clone(),
+        known_ids: sequence.list_ids().take(1).collect(),
+        amounts: None,
+    };
+    Search { targets: sequences.into_iter().map(create_target).collect(), is_received }
 }
 
 impl StatusQuery {
+    /// Adds the `results` of [`create_query_search`] to [`Self::list_transfer_ids`].
+    pub fn add_search_results(&mut self, results: &SearchResults) {
+        for result in self.sequences.iter().filter_map(|sequence| results.0.get(sequence)) {
+            self.is_search_incomplete |= result.scan_depth.is_some_and(|it| it < MAX_BATCH_SIZE);
+            // One repeat makes a query ambiguous.
+            self.repeat_ids.extend(result.ids.iter().find(|id| !self.candidate_ids.contains(id)));
+        }
+    }
+
+    /// Keeps the times of the blocks that have `records` of the payment's possible ids.
+    pub fn add_block_times(&mut self, records: &PaymentRecords) {
+        let candidates = self.candidate_ids.iter().flat_map(|&id| records.get_by_id(id));
+        let heights = candidates.map(|record| record.position.height);
+        let times_ms = heights.filter_map(|it| records.block_times_ms.get_key_value(&it));
+        self.block_times_ms.extend(times_ms);
+    }
+
     /// Iterates over the ids to look up.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
         self.candidate_ids.iter().chain(&self.repeat_ids).chain(&self.placeholder_ids).copied()

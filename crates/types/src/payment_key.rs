@@ -119,6 +119,8 @@ pub struct PaymentLookup {
     pub ids: Vec<TransferId>,
     /// Secondary keys, each with the largest number of records to read.
     pub keys: BTreeMap<PaymentKey, usize>,
+    /// Secondary keys for [`PaymentRecords::listings`].
+    pub listed_keys: BTreeSet<PaymentKey>,
     /// Whether to read [`PaymentRecords::activation_time_ms`].
     pub needs_activation_time: bool,
 }
@@ -134,6 +136,9 @@ pub struct PaymentRecords {
     pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
+    /// For each listed key that has records: the id and amount of all of them, or `None` if reading
+    /// those takes longer than looking up [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) ids.
+    pub listings: BTreeMap<PaymentKey, Option<Vec<(TransferId, Amount)>>>,
     /// The ids that other regions have confirmed as used there.
     pub remotely_used_ids: BTreeSet<TransferId>,
     /// The Unix time at which the region left protocol version 1, if it has ever had that.

@@ -5,6 +5,7 @@
 
 mod payments;
 mod queries;
+mod search;
 
 use axum::{
     Extension,
@@ -19,7 +20,7 @@ use zledger_iso20022::{
     Body, CONTENT_TYPE, Message, MessageError, ReportContext, StatusReport, TransactionReport,
     XmlError, parse_message,
 };
-use zledger_types::{ClientIdentity, MAX_BATCH_SIZE, PaymentRecords, Receipt};
+use zledger_types::{ClientIdentity, Receipt};
 
 use self::{payments::settle_payments, queries::answer_queries};
 use super::{Shared, Writer};
@@ -92,11 +93,6 @@ pub(crate) async fn send_message<B: Backend>(
     };
     let reply = service.run_job(item_count, encode).await?;
     Ok(attach_permit(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response(), permit).await)
-}
-
-/// Returns the item count of a job that may derive every transfer id of a `MsgId` for `records`.
-fn estimate_search_size(item_count: usize, records: &PaymentRecords) -> usize {
-    if records.by_key.is_empty() { item_count } else { MAX_BATCH_SIZE }
 }
 
 fn describe_message_error(error: MessageError) -> Error {

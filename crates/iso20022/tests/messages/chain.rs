@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use zledger_iso20022::{QuerySearch, create_lookup, extend_lookup, resolve_payments};
+use zledger_iso20022::{Search, SearchResults, create_lookup, create_query_search, create_search, extend_lookup, resolve_payments};
 use zledger_types::{
     BankId, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status, Transfer,
     TransferRecord,
@@ -10,6 +10,9 @@ use zledger_types::{
 
 use crate::status::parse_query;
 use crate::support::{Ledger, format_status, parse_payments};
+
+/// A key with more records has no listing.
+const MAX_LISTING_LENGTH: usize = 16;
 
 #[derive(Default)]
 pub struct Chain {
@@ -56,13 +59,33 @@ impl Chain {
                 found.by_id.insert(record.transfer.id, vec![record.clone()]);
                 found.block_times_ms.insert(record.position.height, time_ms);
             }
+            if lookup.keys.is_empty() && lookup.listed_keys.is_empty() {
+                continue;
+            }
             for key in record.transfer.list_payment_keys() {
+                if lookup.listed_keys.contains(&key) {
+                    let listing = found.listings.entry(key).or_insert(Some(Vec::new()));
+                    listing.take_if(|it| it.len() == MAX_LISTING_LENGTH);
+                    let item = (record.transfer.id, record.transfer.amount);
+                    listing.iter_mut().for_each(|it| it.push(item));
+                }
                 if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
                     found.by_key.entry(key).or_default().push(record.clone());
                 }
             }
         }
         found
+    }
+
+    fn run_search(&self, search: Search, scan_budget: usize) -> SearchResults {
+        let found = self.find_payments(&search.create_lookup());
+        let mut all_results = SearchResults::default();
+        for step in search.create_steps(&found, scan_budget) {
+            let (mut results, lookup) = step.derive_ids();
+            results.retain_recorded(&self.find_payments(&lookup));
+            all_results.extend([results]);
+        }
+        all_results
     }
 
     /// Returns the status for a `TxInf` with `content`.
@@ -72,14 +95,11 @@ impl Chain {
 
     /// The search for records from before protocol version 3 may look up `max_id_count` ids.
     pub fn answer_query_with_limit(&self, content: &str, max_id_count: usize) -> String {
-        let mut queries = [parse_query(content)];
-        let keys = QuerySearch::compute_key_limits(&queries, false);
-        let found = self.find_payments(&PaymentLookup { keys, ..PaymentLookup::default() });
-        let search = QuerySearch::new(&queries, |_| true, &found, false, max_id_count);
-        let ids = search.list_transfer_ids().chain(queries[0].list_transfer_ids()).collect();
-        let found = self.find_payments(&PaymentLookup { ids, ..PaymentLookup::default() });
-        search.update_queries(queries.iter_mut(), &found);
-        let [query] = queries;
+        let mut query = parse_query(content);
+        let search = create_query_search([&query].into_iter(), false);
+        query.add_search_results(&self.run_search(search, max_id_count));
+        let ids = query.list_transfer_ids().collect();
+        query.add_block_times(&self.find_payments(&PaymentLookup { ids, ..Default::default() }));
         let records = Vec::from_iter(self.records.iter().filter(|record| {
             query.list_transfer_ids().any(|id| id == record.transfer.id)
                 || query
@@ -92,10 +112,9 @@ impl Chain {
     /// Returns the statuses of the payments in `message`, or `503` if it is refused.
     pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
         let mut payments = parse_payments(message).unwrap();
-        let mut found = self.find_payments(&create_lookup(&payments));
-        if extend_lookup(&mut payments, &found) {
-            found = self.find_payments(&create_lookup(&payments));
-        }
+        let results = self.run_search(create_search(&payments), usize::MAX);
+        extend_lookup(&mut payments, &results);
+        let found = self.find_payments(&create_lookup(&payments));
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
         if payments
             .iter()

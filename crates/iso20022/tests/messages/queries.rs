@@ -70,7 +70,7 @@ fn a_payment_is_not_denied_after_an_incomplete_search() {
     let mut chain = Chain::default();
     add_history(&mut chain, &Ledger::new(), &[format_payment("EndToEndId=E")], 20);
     let answer_query = |id_count| chain.answer_query_with_limit(&format_query("E"), id_count);
-    assert_eq!([255, 256].map(answer_query), ["PDNG NARR", "PDNG AG09"]);
+    assert_eq!([8191, 8192].map(answer_query), ["PDNG NARR", "PDNG AG09"]);
 }
 
 #[test]

@@ -337,11 +337,12 @@ fn payments_with_common_end_to_end_ids_share_the_search_and_settle() {
     assert_eq!(submit_corrected_payroll(17, 257, 1900), (17, 16));
 }
 
-/// A known issue: an exact search would take up to 67 million lookups for each ordinary payroll.
 #[test]
-#[should_panic(expected = "a payment is paid twice")]
 fn a_version_2_payment_is_found_beyond_the_depth_of_a_shared_search() {
-    assert_eq!(submit_corrected_payroll(17, 257, 2000).1, 16, "a payment is paid twice");
+    for (payment_count, period_count, invalid_count) in [(17, 257, 2000), (40, 20, 8191), (300, 2, 8191)] {
+        let counts = submit_corrected_payroll(payment_count, period_count, invalid_count);
+        assert_eq!(counts, (payment_count, payment_count - 1), "a payment is paid twice");
+    }
 }
 
 #[test]

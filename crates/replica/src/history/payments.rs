@@ -12,6 +12,11 @@ use zledger_types::{
 
 use super::{History, HistoryReader, Side, unpack_position};
 
+/// The largest number of records in one of [`PaymentRecords::listings`].
+const MAX_LISTING_LENGTH: usize = 512;
+/// The listings of one lookup may read one block for each of them, and this many more.
+const EXTRA_LISTING_BLOCK_COUNT: usize = 4;
+
 impl History {
     /// Returns the hashes of the secondary keys of `event`.
     pub(super) fn hash_payment_keys(&self, event: &Event<'_>) -> impl Iterator<Item = u64> {
@@ -74,7 +79,7 @@ impl HistoryReader<'_> {
                 entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
             }
         }
-        let keys: Vec<_> = lookup.keys.keys().copied().collect();
+        let keys = Vec::from_iter(lookup.keys.iter().filter(|it| *it.1 > 0).map(|it| *it.0));
         for (position, key) in self.list_candidates(bank, &keys)? {
             if records.get_by_key(key).len() < lookup.keys[&key]
                 && let Some(event) = self.read_candidate(position, bank, key)?
@@ -83,6 +88,7 @@ impl HistoryReader<'_> {
                 records.by_key.entry(key).or_default().extend(record);
             }
         }
+        self.read_listings(bank, &Vec::from_iter(lookup.listed_keys.clone()), &mut records)?;
         let activation = lookup.needs_activation_time.then_some(PaymentAttribute::Activation);
         let key = activation.map(PaymentAttribute::compute_key);
         for (position, key) in self.list_candidates(BankId::TREASURY, key.as_slice())? {
@@ -92,6 +98,42 @@ impl HistoryReader<'_> {
             }
         }
         Ok(records)
+    }
+
+    /// Fills [`PaymentRecords::listings`]. A hash collision can add a transfer that lacks the key.
+    fn read_listings(
+        &mut self,
+        bank: BankId,
+        keys: &[PaymentKey],
+        records: &mut PaymentRecords,
+    ) -> io::Result<()> {
+        let (mut counts, mut candidates) = (vec![0; keys.len()], Vec::new());
+        self.visit_candidates(bank, keys, |position, key_index| {
+            counts[key_index] += 1;
+            if counts[key_index] <= MAX_LISTING_LENGTH {
+                candidates.push((position, key_index));
+            }
+        })?;
+        let create_listing =
+            |&count: &usize| (1..=MAX_LISTING_LENGTH).contains(&count).then(Vec::new);
+        let mut listings = Vec::from_iter(counts.iter().map(create_listing));
+        candidates.retain(|&(_, key_index)| listings[key_index].is_some());
+        candidates.sort_unstable();
+        // Verifying a full block takes about as long as the lookups that replace one listing.
+        let block_count =
+            candidates.chunk_by(|left, right| left.0.height == right.0.height).count();
+        if block_count > listings.iter().flatten().count() + EXTRA_LISTING_BLOCK_COUNT {
+            listings.fill(None);
+        }
+        for (position, key_index) in candidates {
+            let Some(listing) = &mut listings[key_index] else { continue };
+            let block = self.read_block(position)?;
+            let event = block.get_event(position.index)?;
+            listing.extend(event.get_transfer().map(|transfer| (transfer.id, transfer.amount)));
+        }
+        let items = keys.iter().copied().zip(listings).zip(counts);
+        records.listings.extend(items.filter(|&(_, count)| count > 0).map(|(item, _)| item));
+        Ok(())
     }
 
     /// Returns whether `precondition` of `bank` holds up to [`Self::height`].
@@ -123,15 +165,29 @@ impl HistoryReader<'_> {
         bank: BankId,
         keys: &[PaymentKey],
     ) -> io::Result<Vec<(Position, PaymentKey)>> {
-        let hashes: Vec<_> =
-            keys.iter().map(|&it| self.history.hash_payment_key(bank, it)).collect();
         let mut candidates = Vec::new();
-        self.history.index.lookup_batch(&hashes, |key_index, packed| {
-            candidates.push((unpack_position(packed), keys[key_index]));
+        self.visit_candidates(bank, keys, |position, index| {
+            candidates.push((position, keys[index]))
         })?;
-        candidates.retain(|(position, _)| position.height <= self.height());
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
         Ok(candidates)
+    }
+
+    /// Calls `on_match` with each position that has the hash of one of `keys`, and that key's index.
+    fn visit_candidates(
+        &self,
+        bank: BankId,
+        keys: &[PaymentKey],
+        mut on_match: impl FnMut(Position, usize),
+    ) -> io::Result<()> {
+        let hashes: Vec<_> =
+            keys.iter().map(|&it| self.history.hash_payment_key(bank, it)).collect();
+        self.history.index.lookup_batch(&hashes, |key_index, packed| {
+            let position = unpack_position(packed);
+            if position.height <= self.height() {
+                on_match(position, key_index);
+            }
+        })
     }
 
     fn read_candidate(

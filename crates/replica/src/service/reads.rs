@@ -99,7 +99,7 @@ impl<P: Ports> Service<P> {
         bank: BankId,
         lookup: PaymentLookup,
     ) -> Result<PaymentRecords, ServiceError> {
-        let item_count = lookup.ids.len() + lookup.keys.len();
+        let item_count = lookup.ids.len() + lookup.keys.len() + lookup.listed_keys.len();
         let records = self
             .read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
             .await?;

@@ -114,23 +114,32 @@ async fn query_with_the_date_of_a_version_2_payment_is_answered() {
     }
 }
 
+fn format_payment_without_ids(
+    [payer, payee]: [&str; 2],
+    end_to_end_id: &str,
+    amount: u8,
+) -> String {
+    let accounts = format_account("DbtrAcct", payer) + &format_account("CdtrAcct", payee);
+    format!(
+        "<CdtTrfTxInf><PmtId><EndToEndId>{end_to_end_id}</EndToEndId></PmtId>\
+         <IntrBkSttlmAmt Ccy='JPY'>{amount}</IntrBkSttlmAmt>{accounts}</CdtTrfTxInf>"
+    )
+}
+
 #[tokio::test]
 async fn version_2_payment_without_ids_is_found_at_the_last_index_of_its_message() {
     let cluster = start_set("0.2.0", |_| ()).await;
     let [payer, payee] = ["sg:1:71", "sg:2:71"];
     cluster.open_account(payer, 100).await;
     cluster.open_account(payee, 0).await;
-    let format_transaction = |end_to_end_id: &str, amount: u8| {
-        let accounts = format_account("DbtrAcct", payer) + &format_account("CdtrAcct", payee);
-        format!(
-            "<CdtTrfTxInf><PmtId><EndToEndId>{end_to_end_id}</EndToEndId></PmtId>\
-             <IntrBkSttlmAmt Ccy='JPY'>{amount}</IntrBkSttlmAmt>{accounts}</CdtTrfTxInf>"
-        )
-    };
-    // The first `EndToEndId` has few records, and the second too many to read.
+    let format_transaction =
+        |id: &str, amount| format_payment_without_ids([payer, payee], id, amount);
+    // The first `EndToEndId` has few records, and the second has them in too many blocks to read.
     for (end_to_end_id, history_count) in [("RARE", 1), ("COMMON", 10)] {
         let [invalid, valid] = [0, 1].map(|amount| format_transaction(end_to_end_id, amount));
-        submit_text(&cluster, &format_group("H", &vec![&*valid; history_count])).await;
+        for index in 0..history_count {
+            submit_text(&cluster, &format_group(&format!("H-{index}"), &[&valid])).await;
+        }
         let original = [vec![&*invalid; 8191], vec![&*valid]].concat();
         assert!(submit_text(&cluster, &format_group("M", &original)).await.ends_with("ACSC"));
         let balances = cluster.get_balances(payee).await;
@@ -144,5 +153,34 @@ async fn version_2_payment_without_ids_is_found_at_the_last_index_of_its_message
         }
         assert_eq!(submit_text(&cluster, &format_group("N", &[&valid])).await, "ACSC");
         assert_eq!(cluster.get_balances(payee).await.0, balances.0 + 1);
+    }
+}
+
+#[tokio::test]
+async fn corrected_payroll_does_not_pay_the_version_2_payment_at_its_last_index_again() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    let accounts = ["sg:1:73", "sg:2:73"];
+    cluster.open_account(accounts[0], 10_000).await;
+    cluster.open_account(accounts[1], 0).await;
+    // The records of the first payroll are listed, and those of the second are scanned.
+    for (name, payment_count, period_count) in [("A", 300, 1), ("B", 10, 20)] {
+        let format_payment = |index: usize, amount: u8| {
+            format_payment_without_ids(accounts, &format!("{name}-{index}"), amount)
+        };
+        let payroll = Vec::from_iter((0..payment_count).map(|index| format_payment(index, 1)));
+        let payroll = Vec::from_iter(payroll.iter().map(String::as_str));
+        for period in 0..period_count {
+            submit_text(&cluster, &format_group(&format!("H-{period}"), &payroll)).await;
+        }
+        let invalid = format_payment(payment_count - 1, 0);
+        let original = [vec![&*invalid; 8191], vec![payroll[payment_count - 1]]].concat();
+        assert!(submit_text(&cluster, &format_group("M", &original)).await.ends_with("ACSC"));
+        for (message_id, expected_count) in [("M", payment_count - 1), ("N", payment_count)] {
+            let (balance, _) = cluster.get_balances(accounts[1]).await;
+            let statuses = submit_text(&cluster, &format_group(message_id, &payroll)).await;
+            assert_eq!(statuses.matches("ACSC").count(), payment_count);
+            let paid_count = cluster.get_balances(accounts[1]).await.0 - balance;
+            assert_eq!(paid_count as usize, expected_count, "{name} {message_id}");
+        }
     }
 }

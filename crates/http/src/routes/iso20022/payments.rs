@@ -4,16 +4,16 @@ use std::{collections::HashMap, sync::Arc};
 
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
-    Instruction, Payment, Route, Router, RoutingContext, create_lookup, extend_lookup,
-    list_unknown_flagged_ids, resolve_payments,
+    Instruction, Payment, Route, Router, RoutingContext, create_lookup, create_search,
+    extend_lookup, list_unknown_flagged_ids, resolve_payments,
 };
 use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, PaymentRecords, Precondition,
-    Principal, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
-    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+    Acknowledgement, BankId, ClockStatus, CredentialId, MAX_BATCH_SIZE, PaymentKey, PaymentRecords,
+    Precondition, Principal, Receipt, RegionSettings, Request, RequestResult, ServiceError,
+    TimeBounds, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
-use super::{Answer, estimate_search_size};
+use super::{Answer, search::search_sent_records};
 use crate::{
     Backend,
     error::{Error, Result},
@@ -64,16 +64,26 @@ async fn find_resends<B: Backend>(
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Precondition)> {
     let (region, version) = (service.region, settings.administration.protocol_version);
-    let (mut payments, mut keys, mut records) =
-        read_records(service, bank, payments.len(), payments).await?;
-    let item_count = estimate_search_size(payments.len(), &records);
-    // The search below is not repeated, so it covers only the blocks of the first lookup.
+    let mut item_count = payments.len();
+    let (payments, mut keys, mut records) =
+        read_records(service, bank, item_count, payments).await?;
+    // The search below is not repeated, so it may cover only the blocks of the first lookup.
     let height = records.height;
-    let extend = move || Ok((extend_lookup(&mut payments, &records), payments, records));
-    let has_changed;
-    (has_changed, payments, records) = service.run_job(item_count, extend).await?;
-    if has_changed {
-        (payments, keys, records) = read_records(service, bank, item_count, payments).await?;
+    let create = move || Ok((create_search(&payments), payments));
+    let (search, mut payments) = service.run_job(item_count, create).await?;
+    let results = search_sent_records(service, bank, item_count, search).await?;
+    if !results.is_empty() {
+        // A payment can get every transfer id of its `MsgId`.
+        item_count = MAX_BATCH_SIZE;
+        let extend = move || Ok((extend_lookup(&mut payments, &results), payments));
+        let has_changed;
+        (has_changed, payments) = service.run_job(item_count, extend).await?;
+        if has_changed {
+            (payments, keys, records) = read_records(service, bank, item_count, payments).await?;
+        }
+    }
+    if !records.by_key.is_empty() {
+        item_count = MAX_BATCH_SIZE;
     }
     let ids = list_unknown_flagged_ids(&payments, &records);
     if !ids.is_empty() {

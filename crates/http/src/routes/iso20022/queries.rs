@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
-use zledger_iso20022::{QueryContext, QuerySearch, StatusQuery};
+use zledger_iso20022::{QueryContext, StatusQuery, create_query_search};
 use zledger_types::{
-    BankId, Directory, PaymentAttribute, PaymentLookup, PaymentRecords, Principal, TransferRecord,
+    BankId, Directory, MAX_BATCH_SIZE, PaymentAttribute, PaymentLookup, PaymentRecords, Principal,
+    TransferRecord,
 };
 
-use super::{Answer, estimate_search_size};
+use super::{
+    Answer,
+    search::{run_search, search_sent_records},
+};
 use crate::{
     Backend,
     access::can_read_transfer,
@@ -19,8 +23,8 @@ use crate::{
 
 /// The index is by sender, so a received payment costs one lookup for each member and id.
 const MAX_LOOKUP_COUNT: usize = 1 << 21;
-/// The number of ids that a [`QuerySearch`] may look up among the bank's own payments.
-const MAX_SEARCH_ID_COUNT: usize = 1 << 20;
+/// The number of further lookups for the scans of received payments.
+const MAX_SCAN_LOOKUP_COUNT: usize = 1 << 23;
 /// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
@@ -34,7 +38,7 @@ pub(super) async fn answer_queries<B: Backend>(
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (queries, sent) = read_sent_records(service, bank, queries).await?;
+    let (mut queries, sent) = read_sent_records(service, bank, queries).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
@@ -43,21 +47,21 @@ pub(super) async fn answer_queries<B: Backend>(
             records.any(|record| query.is_answered_by(&record.transfer, context))
         })
         .collect();
-    let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let mut lookup = create_lookup(other_queries.map(|(query, _)| query), Some(bank));
-    let item_count = estimate_search_size(item_count, &sent);
-    let max_id_count =
-        (MAX_LOOKUP_COUNT / directory.list_banks().count().max(1)).saturating_sub(lookup.ids.len());
-    let search = move || {
-        let search = QuerySearch::new(&queries, |it| !is_sent[it], &sent, true, max_id_count);
-        let ids = BTreeSet::from_iter(lookup.ids.into_iter().chain(search.list_transfer_ids()));
-        lookup.ids = Vec::from_iter(ids);
-        Ok((search, lookup, queries, is_sent, sent))
-    };
-    let (search, lookup, mut queries, is_sent, sent) = service.run_job(item_count, search).await?;
-    let received = read_received_records(service, bank, &directory, lookup).await?;
-    let other_queries = queries.iter_mut().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    search.update_queries(other_queries.map(|(query, _)| query), &received);
+    let list_other_queries = || queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
+    let sender_count = directory.list_banks().filter(|&(it, _)| it != bank).count();
+    let mut lookup = create_lookup(list_other_queries(), Some(bank));
+    check_lookup_count(sender_count * lookup.ids.len())?;
+    let search = create_query_search(list_other_queries(), true);
+    let scan_budget = (MAX_SCAN_LOOKUP_COUNT / sender_count.max(1)).max(MAX_BATCH_SIZE);
+    let read_records = |lookup| read_received_records(service, bank, &directory, lookup);
+    let results = run_search(service, bank, item_count, search, scan_budget, read_records).await?;
+    if !results.is_empty() {
+        let other_queries = queries.iter_mut().zip(&is_sent).filter(|it| !*it.1);
+        other_queries.for_each(|(query, _)| query.add_search_results(&results));
+        let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1);
+        lookup = create_lookup(other_queries.map(|it| it.0), Some(bank));
+    }
+    let received = read_records(lookup).await?;
     let answer_query = move |(mut query, is_sent): (StatusQuery, bool)| {
         let mut records = list_records(&sent, &mut query, None);
         records.extend(if is_sent {
@@ -78,36 +82,33 @@ pub(super) async fn answer_queries<B: Backend>(
     Ok((reports, receipts))
 }
 
-/// Returns `queries` with the records of the bank's own ids and keys, which include the keys for the
-/// search of its received payments.
+/// Returns `queries` with the records of the bank's own ids and keys.
 async fn read_sent_records<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     queries: Vec<StatusQuery>,
 ) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
     let item_count = queries.len();
+    let create = move || Ok((create_query_search(queries.iter(), false), queries));
+    let (search, mut queries) = service.run_job(item_count, create).await?;
+    let results = search_sent_records(service, bank, item_count, search).await?;
     let create = move || {
-        let mut lookup = create_lookup(queries.iter(), None);
-        for is_received in [false, true] {
-            lookup.keys.extend(QuerySearch::compute_key_limits(&queries, is_received));
-        }
-        Ok((lookup, queries))
+        queries.iter_mut().for_each(|query| query.add_search_results(&results));
+        Ok((create_lookup(queries.iter(), None), queries))
     };
     let (lookup, queries) = service.run_job(item_count, create).await?;
-    let records = service.backend.find_payments(bank, lookup).await?;
-    let item_count = estimate_search_size(item_count, &records);
-    let search = move || {
-        let search = QuerySearch::new(&queries, |_| true, &records, false, MAX_SEARCH_ID_COUNT);
-        Ok((search, queries, records))
-    };
-    let (search, mut queries, mut records) = service.run_job(item_count, search).await?;
-    let ids = Vec::from_iter(search.list_transfer_ids());
-    if !ids.is_empty() {
-        let lookup = PaymentLookup { ids, ..PaymentLookup::default() };
-        records.by_id.extend(service.backend.find_payments(bank, lookup).await?.by_id);
+    Ok((queries, service.backend.find_payments(bank, lookup).await?))
+}
+
+fn check_lookup_count(lookup_count: usize) -> Result<()> {
+    if lookup_count <= MAX_LOOKUP_COUNT {
+        return Ok(());
     }
-    search.update_queries(queries.iter_mut(), &records);
-    Ok((queries, records))
+    let detail = format!(
+        "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and the \
+         limit is {MAX_LOOKUP_COUNT}; split the message"
+    );
+    Err(Error::new(ProblemCode::TooLarge, detail))
 }
 
 fn create_lookup<'a>(
@@ -125,6 +126,7 @@ fn list_records<'a>(
     query: &mut StatusQuery,
     receiver: Option<BankId>,
 ) -> Vec<&'a TransferRecord> {
+    query.add_block_times(records);
     let similar = query.get_similarity_key(receiver).map(|key| records.get_by_key(key));
     if similar.is_some_and(|similar| similar.len() >= SIMILAR_RECORD_COUNT) {
         query.mark_search_truncated();
@@ -150,16 +152,6 @@ async fn read_received_records<B: Backend>(
     }
     let senders: Vec<_> =
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
-    let lookup_count = senders.len() * lookup.ids.len();
-    if lookup_count > MAX_LOOKUP_COUNT {
-        return Err(Error::new(
-            ProblemCode::TooLarge,
-            format!(
-                "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and \
-             the limit is {MAX_LOOKUP_COUNT}; split the message"
-            ),
-        ));
-    }
     let is_readable = |record: &TransferRecord| can_read_transfer(Principal::Bank(bank), record);
     // Another region can have a member that this region's directory still lacks.
     let keys = lookup.ids.iter().map(|&id| PaymentAttribute::UnlistedSender(id).compute_key());
