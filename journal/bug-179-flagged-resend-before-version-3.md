@@ -25,7 +25,23 @@ payment to settle at version 2. It now requires that after the activation.
 **Cost.** Between the upgrade and the activation, a flagged resend whose original was lost settles only
 if the bank sends it without the flag. A message of only recorded payments gets their statuses.
 
-**Limit.** An unflagged payment that may be a recorded one is `PDNG` `NARR` at every version, and a client of
-release 0.2 counts it as accepted. A 503 would hide the message's other statuses and ask for a resend
-that cannot succeed, and `RJCT` could be false.
-`an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2` is expected to fail.
+## An unflagged payment that may be a recorded one
+
+It was `PDNG` `NARR` at every version, and the commands of releases 0.1 and 0.2 exited with 0.
+
+**Fix.** It is `PDNG` `DUPL`, with the explanation in a second `StsRsnInf`, which the schema allows. No release
+has answered a payment with `PDNG` and a reason, so no documented answer changes.
+
+| Client | Result, on a cluster |
+|---|---|
+| Command of 0.1 | Exit 1: it refuses the repeated element, and checks no status |
+| Command of 0.2 | Exit 1, with an unknown outcome |
+| Python SDK of 0.2 | `OutcomeUnknownError`: without a receipt, `PDNG` must have `AG09` or `NARR` |
+
+The SDK of 0.1 returns every status unchecked, here with a reason, which a hold never has. A 503 would hide
+the other statuses from current clients too, and `RJCT` could be false.
+
+**Tests.** `an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2` was expected to fail, and passes.
+`test_payment_that_may_be_a_resend_is_reported_as_unpaid` covers the current SDK.
+
+**Cost.** An earlier client shows the message's other statuses only when it is resent without that payment.

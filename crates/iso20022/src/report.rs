@@ -6,7 +6,7 @@ use zledger_types::{Genesis, RegionId, Status, Transfer, TransferId, TransferRec
 
 use crate::statement::write_account_id;
 use crate::xml::XmlWriter;
-use crate::{MessageHeader, PaymentIds, PaymentStatus, StatusReason};
+use crate::{MessageHeader, PaymentIds, PaymentStatus, ReasonCode, StatusReason};
 
 const MAX_INFORMATION_LENGTH: usize = 105;
 /// Starts the explanation of a received payment. The number of the sending bank follows.
@@ -163,6 +163,11 @@ fn write_outcome(writer: &mut XmlWriter<'_>, record: &TransferRecord, context: R
 
 fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
     let Some(StatusReason { code, detail }) = reason else { return };
+    // The command of release 0.1 takes any `PDNG` for a hold, but fails on a second `StsRsnInf`.
+    if *code == ReasonCode::DuplicatePayment {
+        writer.write_text("StsRsnInf/Rsn/Cd", code.as_str());
+        return write_reason(writer, Some(&ReasonCode::Narrative.with_detail(detail)));
+    }
     writer.write_element("StsRsnInf", |writer| {
         writer.write_text("Rsn/Cd", code.as_str());
         let mut rest = detail.as_str();

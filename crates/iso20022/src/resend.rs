@@ -66,7 +66,8 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
 pub fn create_search(payments: &[Payment]) -> Search {
     let mut targets = HashMap::new();
     for instruction in list_searched_instructions(payments) {
-        let Some((ids, sequence)) = instruction.sibling_ids.as_ref().zip(instruction.get_id_sequence())
+        let Some((ids, sequence)) =
+            instruction.sibling_ids.as_ref().zip(instruction.get_id_sequence())
         else {
             continue;
         };
@@ -447,7 +448,7 @@ fn report_ambiguity(id: TransferId) -> Resolution {
 
 /// Neither `ACSC` nor `RJCT` is known to be true of a payment that may be the transfer `id`.
 pub(crate) fn describe_ambiguity(id: TransferId) -> PaymentStatus {
-    PaymentStatus::Unknown(ReasonCode::Narrative.with_detail(format!(
+    PaymentStatus::Unknown(ReasonCode::DuplicatePayment.with_detail(format!(
         "nothing was paid now, because this may be a recorded payment, such as the one with ClrSysRef \
          {}. If it is a new payment, give it a UETR, and only ids that no other has",
         Uuid::from(id).simple()

@@ -14,7 +14,8 @@ use crate::{
     StatusReason, TransactionSummary,
 };
 
-const REPEATABLE_NAMES: [&str; 3] = ["TxInfAndSts", "AddtlInf", "Receipt"];
+/// [`ReportSummary`] accepts a second `StsRsnInf` only after `DUPL`, which no outcome has.
+const REPEATABLE_NAMES: [&str; 4] = ["TxInfAndSts", "StsRsnInf", "AddtlInf", "Receipt"];
 
 /// A pacs.002 from an untrusted source.
 #[derive(Debug)]

@@ -135,7 +135,7 @@ impl TransactionSummary {
                 OutcomeStatus::Held => "PDNG",
                 _ => "RJCT",
             },
-            (None, Some("AG09" | "NARR")) => "PDNG",
+            (None, Some("AG09" | "DUPL" | "NARR")) => "PDNG",
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {
                 return Err(self.report_mismatch("it has no receipt"));
@@ -156,13 +156,19 @@ fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSumma
     let read_detail = |reason: &Element| {
         reason.list_children("AddtlInf").map(Element::get_text).collect::<Vec<_>>().join(" ")
     };
+    let (reason, explanation) = match Vec::from_iter(element.list_children("StsRsnInf"))[..] {
+        [first, second] if first.find_text("Rsn/Cd")? == Some("DUPL") => {
+            (Some("DUPL"), Some(second))
+        }
+        _ => (element.find_text("StsRsnInf/Rsn/Cd")?, element.find_element("StsRsnInf")?),
+    };
     let transfer_id = element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok());
     let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
         status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find_element("StsRsnInf")?.map(read_detail),
+        reason: reason.map(str::to_owned),
+        detail: explanation.map(read_detail),
         transfer_id,
         outcome: outcome.map(|(outcome, id)| read_outcome(outcome, id)).transpose()?,
     })

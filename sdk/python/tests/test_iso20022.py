@@ -167,3 +167,14 @@ def test_payment_with_the_last_expiry_time_matches_its_receipt(cluster: LocalClu
     [payment] = bank.submit_iso20022("sg", message).transactions
     assert payment.transfer_id is not None
     assert bank.get_transfer("sg", payment.transfer_id).deadline is not None
+
+
+def test_payment_that_may_be_a_resend_is_reported_as_unpaid(cluster: LocalCluster) -> None:
+    original = build_message(cluster)
+    resend = re.sub(b"<UETR>[^<]*", f"<UETR>{uuid4()}".encode(), original)
+    resend = resend.replace(b"</GrpHdr>", b"<PssblDplct>true</PssblDplct></GrpHdr>")
+    with Client(Config.load(cluster.directory, "bank-1")) as bank:
+        assert bank.submit_iso20022("sg", resend).group_status == "ACSC"
+        [item] = bank.submit_iso20022("sg", original).transactions
+    assert (item.status, item.reason, item.outcome) == ("PDNG", "DUPL", None)
+    assert item.detail.startswith("nothing was paid")

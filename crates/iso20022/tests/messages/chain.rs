@@ -2,7 +2,10 @@
 
 use std::collections::HashSet;
 
-use zledger_iso20022::{Search, SearchResults, create_lookup, create_query_search, create_search, extend_lookup, resolve_payments};
+use zledger_iso20022::{
+    Search, SearchResults, TransactionReport, create_lookup, create_query_search, create_search,
+    extend_lookup, resolve_payments,
+};
 use zledger_types::{
     BankId, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status, Transfer,
     TransferRecord,
@@ -111,6 +114,16 @@ impl Chain {
 
     /// Returns the statuses of the payments in `message`, or `503` if it is refused.
     pub fn submit_message(&mut self, ledger: &Ledger, message: &str) -> String {
+        let Some(reports) = self.create_reports(ledger, message) else { return "503".to_owned() };
+        Vec::from_iter(reports.iter().map(|report| format_status(&report.status))).join(", ")
+    }
+
+    /// Submits `message`, and returns `None` if it is refused.
+    pub fn create_reports(
+        &mut self,
+        ledger: &Ledger,
+        message: &str,
+    ) -> Option<Vec<TransactionReport>> {
         let mut payments = parse_payments(message).unwrap();
         let results = self.run_search(create_search(&payments), usize::MAX);
         extend_lookup(&mut payments, &results);
@@ -121,13 +134,13 @@ impl Chain {
             .flat_map(|it| &it.instruction)
             .any(|it| it.needs_later_version(ledger.version))
         {
-            return "503".to_owned();
+            return None;
         }
-        let statuses = payments.into_iter().map(|payment| {
+        let reports = payments.into_iter().map(|payment| {
             let instruction = payment.instruction.as_ref().ok().filter(|it| it.is_recorded());
             let record = instruction.map(|it| self.record_transfer(ledger.create_transfer(it)));
-            format_status(&payment.create_report(None, record).status)
+            payment.create_report(None, record)
         });
-        Vec::from_iter(statuses).join(", ")
+        Some(reports.collect())
     }
 }

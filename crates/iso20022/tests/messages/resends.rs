@@ -1,6 +1,10 @@
 //! `ACSC` means paid once and `RJCT` never paid, however a message is edited or overtaken.
 
-use zledger_types::ProtocolVersion;
+use uuid::Uuid;
+use zledger_iso20022::{
+    ReportContext, SavedReport, StatusReport, TransactionSummary, parse_message,
+};
+use zledger_types::{ProtocolVersion, RegionId};
 
 use crate::chain::Chain;
 use crate::support::{
@@ -68,7 +72,7 @@ fn a_payment_with_too_many_candidates_is_not_paid() {
     }));
     chain.submit_message(&ledger, &format_flagged_message(&resends));
     assert_eq!(chain.count_settled(), 20);
-    assert_eq!(chain.submit_message(&ledger, &format_message(&format_dated("", 2))), "PDNG NARR");
+    assert_eq!(chain.submit_message(&ledger, &format_message(&format_dated("", 2))), "PDNG DUPL");
 }
 
 #[test]
@@ -80,7 +84,7 @@ fn an_original_is_not_paid_after_a_resend_that_replaced_its_id() {
             let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
             let messages = [format_flagged_message(&resend), format_message(&original)];
             let statuses = messages.map(|it| chain.submit_message(&ledger, &it));
-            assert_eq!(statuses, ["ACSC", "PDNG NARR"], "{shared_ids} {name}");
+            assert_eq!(statuses, ["ACSC", "PDNG DUPL"], "{shared_ids} {name}");
         }
     }
 }
@@ -122,7 +126,7 @@ fn an_edited_payment_at_another_index_is_not_paid_again() {
             let resend = format_message(&[payment.replace("<ChrgBr>", addition)]);
             let original = format_message(&[payment.replace("12.50", "0"), payment]);
             chain.submit_message(&ledger, &original);
-            assert_eq!(chain.submit_message(&ledger, &resend), "PDNG NARR", "{ids}");
+            assert_eq!(chain.submit_message(&ledger, &resend), "PDNG DUPL", "{ids}");
         }
     }
 }
@@ -134,7 +138,7 @@ fn a_received_payment_at_another_index_is_not_paid_again() {
         let remote = payment.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
         let original = format_message(&[remote.replace("12.50", "0"), remote]);
         assert_eq!(chain.submit_message(&ledger, &original), "RJCT AM01, ACSC");
-        assert_eq!(chain.submit_message(&ledger, &format_message(&[payment])), "PDNG NARR");
+        assert_eq!(chain.submit_message(&ledger, &format_message(&[payment])), "PDNG DUPL");
     }
 }
 
@@ -147,11 +151,11 @@ fn equal_payments_never_get_each_other_s_status() {
             let mut chain = Chain { max_settled_count: Some(10), ..Chain::default() };
             chain.submit_message(&ledger, &format_message(&payments));
             let is_identified = ids.contains('#') && ledger.version > ProtocolVersion::V1;
-            let expected = [if is_identified { "RJCT AM04" } else { "PDNG NARR" }; 2].join(", ");
+            let expected = [if is_identified { "RJCT AM04" } else { "PDNG DUPL" }; 2].join(", ");
             let subset = format_message(&payments[10..]);
             assert_eq!(chain.submit_message(&ledger, &subset), expected, "{ids}");
             let statuses = chain.submit_message(&ledger, &subset.replace(">I-", ">J-"));
-            assert_eq!(statuses, "PDNG NARR, PDNG NARR", "{ids}");
+            assert_eq!(statuses, "PDNG DUPL, PDNG DUPL", "{ids}");
         }
     }
 }
@@ -247,7 +251,7 @@ fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
     let invalid = second.replace("12.50", "0");
     for (payments, expected_statuses, expected_count) in [
         (vec![&first, &invalid], "ACSC, RJCT AM01", 1),
-        (vec![&second], "PDNG NARR", 1),
+        (vec![&second], "PDNG DUPL", 1),
         (vec![&first], "ACSC", 1),
         (vec![&renewed, &invalid], "ACSC, RJCT AM01", 1),
         (vec![&first, &second], "ACSC, ACSC", 2),
@@ -260,7 +264,7 @@ fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
     }
     let (mut chain, rejected) = (Chain::default(), second.replace("CCCCDEFF", "ZZZZDEFF"));
     chain.submit_message(&ledger, &format_message(&[first, rejected]));
-    assert_eq!(chain.submit_message(&ledger, &format_message(&[second])), "PDNG NARR");
+    assert_eq!(chain.submit_message(&ledger, &format_message(&[second])), "PDNG DUPL");
 }
 
 /// A known issue: it equals a resend with a renewed `InstrId`, whose status every release promises.
@@ -300,7 +304,7 @@ fn a_flagged_resend_with_a_renewed_date_is_paid_once() {
                 ProtocolVersion::V1 => original_ids.contains("TxId"),
                 version => version >= ProtocolVersion::V3 && message_id == "M-1",
             };
-            assert_eq!(status, if is_duplicate { "RJCT AM05" } else { "PDNG NARR" }, "{resend}");
+            assert_eq!(status, if is_duplicate { "RJCT AM05" } else { "PDNG DUPL" }, "{resend}");
         }
     }
 }
@@ -319,7 +323,7 @@ fn a_flagged_resend_that_adds_or_drops_its_end_to_end_id_is_paid_once() {
         let distinct = resend.replace("Erika", "Max").replace("00000001", "00000002");
         for messages in [[&original, &resend], [&resend, &original]] {
             let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-            assert_eq!(messages.map(|it| chain.submit_message(&ledger, it)), ["ACSC", "PDNG NARR"]);
+            assert_eq!(messages.map(|it| chain.submit_message(&ledger, it)), ["ACSC", "PDNG DUPL"]);
         }
         let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
         assert_eq!([&original, &distinct].map(|it| chain.submit_message(&ledger, it)), ["ACSC"; 2]);
@@ -360,7 +364,7 @@ fn a_rejected_flagged_payment_settles_when_it_is_repeated_with_new_ids() {
         assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&first)), "RJCT AM04");
         chain.max_settled_count = None;
         let repetition = format_message(&second);
-        assert_eq!(chain.submit_message(&ledger, &repetition.replace("M-1", "M-2")), "PDNG NARR");
+        assert_eq!(chain.submit_message(&ledger, &repetition.replace("M-1", "M-2")), "PDNG DUPL");
         assert_eq!(chain.submit_message(&ledger, &repetition), "ACSC", "{ids}");
     }
 }
@@ -374,7 +378,7 @@ fn an_original_is_not_paid_after_its_flagged_resend_was_rejected() {
         assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&resend)), "RJCT AM04");
         chain.max_settled_count = None;
         let original = format_message(&original);
-        assert_eq!(chain.submit_message(&ledger, &original), "PDNG NARR", "{ids:?}");
+        assert_eq!(chain.submit_message(&ledger, &original), "PDNG DUPL", "{ids:?}");
         assert_eq!(chain.submit_message(&ledger, &original.replace("Erika", "Max")), "ACSC");
     }
 }
@@ -392,14 +396,27 @@ fn an_original_is_not_paid_after_a_rejected_resend_that_replaced_its_uetr_and_me
     assert_eq!(chain.count_settled(), 0, "a rejected payment is paid");
 }
 
-/// A known issue: release 0.2 has no status for a payment that may be a recorded one.
 #[test]
-#[should_panic(expected = "a client of release 0.2 reads the status as a hold")]
 fn an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2() {
     let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
-    let other = format_message(&[payment.replace("Erika", "Max")]);
-    chain
-        .submit_message(&Ledger::new(), &format_message(&[payment.replace("12.50", "0"), payment]));
-    let status = chain.submit_message(&Ledger::new(), &other);
-    assert_ne!(status, "PDNG NARR", "a client of release 0.2 reads the status as a hold");
+    let (ledger, other) = (Ledger::new(), format_message(&[payment.replace("Erika", "Max")]));
+    chain.submit_message(&ledger, &format_message(&[payment.replace("12.50", "0"), payment]));
+    let transactions = Ok(chain.create_reports(&ledger, &other).unwrap());
+    let original = parse_message(other.as_bytes()).unwrap().header;
+    let (id, time, region) = (Uuid::nil(), ledger.time, RegionId(0));
+    let context = ReportContext { id, time, genesis: &ledger.genesis, region };
+    let bytes = StatusReport { original, transactions, receipts: Vec::new() }.encode(context);
+
+    let report = SavedReport::parse(&bytes).unwrap();
+    report.check_transfers(std::iter::empty(), &ledger.genesis).unwrap();
+    report.summary.check_message(other.as_bytes(), |_| None).unwrap();
+    let TransactionSummary { status, reason, detail, .. } = &report.summary.transactions[0];
+    // Without a receipt, release 0.2 accepts `PDNG` only with `AG09` or `NARR`.
+    let codes = (&**status, reason.as_deref());
+    assert_eq!(codes, ("PDNG", Some("DUPL")), "a client of release 0.2 reads the status as a hold");
+    assert!(detail.as_ref().unwrap().starts_with("nothing was paid"), "{detail:?}");
+    // Release 0.1 checks no status, and refuses a repeated element.
+    let text = String::from_utf8(bytes).unwrap();
+    assert_eq!(text.matches("<StsRsnInf>").count(), 2);
+    assert!(SavedReport::parse(text.replace("DUPL", "AG09").as_bytes()).is_err());
 }

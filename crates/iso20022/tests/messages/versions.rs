@@ -93,7 +93,7 @@ fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
         for _ in 0..2 {
             assert_eq!(
                 chain.submit_message(&Ledger::new(), &message),
-                "PDNG NARR, ACSC, RJCT AM05"
+                "PDNG DUPL, ACSC, RJCT AM05"
             );
             assert_eq!(chain.count_settled(), 2);
         }
@@ -164,7 +164,7 @@ fn submit_at_version_1(messages: [String; 2]) -> [String; 2] {
 #[test]
 fn a_summary_confirms_no_payment_whose_only_id_is_its_instruction_id() {
     let [messages, _] = list_colliding_messages();
-    assert_eq!(submit_at_version_1(messages), ["ACSC", "PDNG NARR"]);
+    assert_eq!(submit_at_version_1(messages), ["ACSC", "PDNG DUPL"]);
 }
 
 /// A known issue: a summary has no trace of the `TxId` beside a UETR.
@@ -275,7 +275,7 @@ fn a_version_2_payment_is_found_after_any_number_of_removals() {
             let invalid = vec![valid[0].replace("12.50", "0"); invalid_count];
             add_history(&mut chain, &ledger, &valid, history_count);
             chain.submit_message(&ledger, &format_message(&[&invalid[..], &valid].concat()));
-            let expected = if ledger.version == ProtocolVersion::V1 { "PDNG NARR" } else { "ACSC" };
+            let expected = if ledger.version == ProtocolVersion::V1 { "PDNG DUPL" } else { "ACSC" };
             for ledger in [&ledger, &create_latest_ledger()] {
                 assert_eq!(chain.submit_message(ledger, &format_message(&valid)), expected);
                 assert_eq!(chain.count_settled(), history_count + 1);
@@ -339,7 +339,9 @@ fn payments_with_common_end_to_end_ids_share_the_search_and_settle() {
 
 #[test]
 fn a_version_2_payment_is_found_beyond_the_depth_of_a_shared_search() {
-    for (payment_count, period_count, invalid_count) in [(17, 257, 2000), (40, 20, 8191), (300, 2, 8191)] {
+    for (payment_count, period_count, invalid_count) in
+        [(17, 257, 2000), (40, 20, 8191), (300, 2, 8191)]
+    {
         let counts = submit_corrected_payroll(payment_count, period_count, invalid_count);
         assert_eq!(counts, (payment_count, payment_count - 1), "a payment is paid twice");
     }

@@ -18,14 +18,14 @@ from .receipts import ProvenEvents
 STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
 # The statuses that have no record, and so no receipt.
 UNRECORDED_CODES = {
-    "PDNG": {"AG09", "NARR"},
+    "PDNG": {"AG09", "DUPL", "NARR"},
     "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
 }
 
 
 @dataclass(frozen=True)
 class TransactionStatus:
-    """The status of one transaction: `ACSC`, `PDNG`, or `RJCT` with a reason code."""
+    """The status of one transaction: `ACSC`, `PDNG` or `RJCT`. `PDNG` with a `reason` is no hold."""
 
     end_to_end_id: str | None
     uetr: str | None
