@@ -33,6 +33,32 @@ transfer: `Зарплата` matches every ASCII reference, and `货款` matches
 `工资 王伟明` matches `工资 王伟`. The index takes 40 more bytes for each row, and about 32 for each compared character.
 A debit is still compared with every row of its accounts and amount that has other characters outside ASCII.
 
-**Limit.** A variant letter that replaces one in an unlisted encoding, as `高` for `髙` in strict Shift JIS, is not
-recognized. Without a table of variants it equals another name.
-`character_can_become_its_variant_in_an_unlisted_encoding` is expected to fail.
+With the current tests on the earlier code, `character_can_be_lost_in_an_unlisted_encoding` fails before
+both fixes, and `unmappable_character_can_become_any_text` before the first. `monthly_files_with_chinese_names_differ`
+and `references_of_other_payments_differ` guard against false matches, and fail on no earlier code. The former took 289 s
+before the bit masks, and under 1 s with them.
+
+## Variant letters
+
+**Symptom.** `髙橋` was paid again as `高橋`, which a program writes for strict Shift JIS.
+
+**Fix.** The known encodings now include JIS X 0208, GB 2312, KS X 1001 and plain Big5, as code ranges of their
+supersets. Only the letters of the saved text must fit, because programs map the symbols differently. An
+ideograph that none of the four has can become any text, whatever else was kept. No table of variants is needed.
+
+**Tests.** `character_can_become_its_variant_in_an_unlisted_encoding` fails without it, and
+`monthly_files_with_variant_characters_differ` guards against false matches.
+
+**Cost.** `工资 朱镕基` matches `工资 朱明基`, if the accounts and amount are equal too.
+
+## Many rows with one amount
+
+**Symptom.** 2,000 references with accents or symbols took 15 s against 2,000 earlier ones, and the time was quadratic.
+
+**Fix.** Every save keeps the runs of ASCII, so an index selects the rows that have a reference's rarest part
+of such a run, and the reverse. Bloom filters of characters and of adjacent pairs rule out most other rows.
+Walking the sorted rows by their prefixes failed: a symbol matches any four letters, so 2,000 Russian names after a dash took 20 s.
+
+**Test.** `index_of_many_rows_finds_what_the_indexes_of_single_rows_find`.
+
+**Limit.** References that differ in no ASCII are still compared in pairs, with those filters.

@@ -5,6 +5,7 @@
 
 pub mod accounts;
 mod amount;
+mod ascii_windows;
 mod derived_ids;
 mod earlier_debits;
 mod encodings;
@@ -13,6 +14,7 @@ mod labels;
 mod markers;
 mod receipts;
 mod repertoires;
+mod replacements;
 mod report;
 mod reservations;
 mod sender;

@@ -6,22 +6,23 @@
 //! character, and keeps its bytes.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap},
     hash::{BuildHasher, RandomState},
     sync::OnceLock,
 };
 
-use unicode_normalization::UnicodeNormalization;
 use zledger_client::api::TransferRequest;
 
 use super::{
+    ascii_windows::WindowIndex,
     earlier_debits::Debit,
     encodings::list_encoded_forms,
     repertoires::{EncodableText, fold_text},
+    replacements::{Signature, are_similar, is_latin_or_symbol, list_significant_characters},
 };
 
-/// A wrong decoder makes one character of each byte of a UTF-8 sequence.
-const MAX_REPLACEMENT_LENGTH: usize = 4;
+/// A debit is compared with every row of its accounts and amount, if there are at most this many.
+const MAX_UNINDEXED_ROW_COUNT: usize = 16;
 
 /// The debit account, the credit account and the amount.
 type Payment<'a> = [&'a str; 3];
@@ -49,7 +50,7 @@ impl ReferenceClass {
         if reference.is_ascii() {
             Self::Ascii
         } else if distrusts_all_scripts
-            || list_significant_characters(reference).into_iter().any(is_latin_or_symbol)
+            || list_significant_characters(reference).any(is_latin_or_symbol)
         {
             Self::Other
         } else {
@@ -66,8 +67,12 @@ pub struct SimilarRows<'a> {
     hasher: RandomState,
     /// The hash of a payment and a key, with the index of its row, in sorted order.
     entries: Vec<(u64, usize)>,
+    /// By the index of the row.
+    signatures: Vec<Signature>,
     /// Sorted by the two hashes.
     encoding_entries: Vec<EncodingEntry>,
+    /// By the hash of each payment with many rows: an index of its `encoding_entries`.
+    window_indexes: HashMap<u64, OnceLock<WindowIndex>>,
 }
 
 struct EncodingEntry {
@@ -85,11 +90,13 @@ impl<'a> SimilarRows<'a> {
         distrusts_all_scripts: bool,
     ) -> Self {
         let (hasher, mut entries) = (RandomState::new(), Vec::new());
-        let mut encoding_entries = Vec::new();
+        let (mut signatures, mut encoding_entries) =
+            (vec![Signature::default(); rows.len()], Vec::new());
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
             let digits = list_digits(reference);
             let class = ReferenceClass::compute_for(reference, distrusts_all_scripts);
+            signatures[index] = Signature::new(reference, distrusts_all_scripts);
             let mut keys =
                 vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
             if class != ReferenceClass::Ascii {
@@ -106,32 +113,89 @@ impl<'a> SimilarRows<'a> {
         }
         entries.sort_unstable();
         encoding_entries.sort_unstable_by_key(|it| (it.payment_hash, it.character_hash, it.index));
-        Self { rows, distrusts_all_scripts, hasher, entries, encoding_entries }
+        let window_indexes = encoding_entries
+            .chunk_by(|left, right| left.payment_hash == right.payment_hash)
+            .filter(|entries| entries.len() > MAX_UNINDEXED_ROW_COUNT)
+            .map(|entries| (entries[0].payment_hash, OnceLock::new()))
+            .collect();
+        Self {
+            rows,
+            distrusts_all_scripts,
+            hasher,
+            entries,
+            signatures,
+            encoding_entries,
+            window_indexes,
+        }
     }
 
     /// Returns the index of a row that can be `debit`.
     pub fn find_row(&self, debit: &Debit) -> Option<usize> {
         let payment: Payment = [&debit.payer, &debit.payee, &debit.amount];
         let reference = debit.reference.as_deref().unwrap_or("");
-        let own_class = ReferenceClass::compute_for(reference, self.distrusts_all_scripts);
-        let classes =
-            [ReferenceClass::Other, ReferenceClass::WithoutReplacement, ReferenceClass::Ascii];
-        let digit_keys = (classes.into_iter())
-            .filter(|&class| class == ReferenceClass::Other || class != own_class)
-            .map(|class| Key::Digits { digits: list_digits(reference), class });
-        let keys = [Key::Folded(fold_reference(reference))].into_iter().chain(digit_keys);
-        let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
-        let similar =
-            candidates.find(|(_, it)| are_similar(reference, it, self.distrusts_all_scripts));
-        (similar.map(|(index, _)| index))
+        let folded = fold_reference(reference);
+        let mut candidates = self.list_candidates(payment, Key::Folded(folded.clone()));
+        (candidates.find(|(_, it)| fold_reference(it) == folded).map(|(index, _)| index))
+            .or_else(|| self.find_replacement(payment, reference))
             .or_else(|| self.find_same_bytes(payment, reference))
             .or_else(|| self.find_lossy_save(payment, reference))
     }
 
+    fn find_replacement(&self, payment: Payment, reference: &str) -> Option<usize> {
+        let own_class = ReferenceClass::compute_for(reference, self.distrusts_all_scripts);
+        let classes =
+            [ReferenceClass::Other, ReferenceClass::WithoutReplacement, ReferenceClass::Ascii];
+        let signature = Signature::new(reference, self.distrusts_all_scripts);
+        let mut classes =
+            classes.into_iter().filter(|&it| it == ReferenceClass::Other || it != own_class);
+        classes.find_map(|class| {
+            let is_similar = |&index: &usize| {
+                signature.may_be_similar(&self.signatures[index]) && {
+                    let (row_payment, other) = split_row(&self.rows[index]);
+                    row_payment == payment
+                        && are_similar(reference, other, self.distrusts_all_scripts)
+                        && ReferenceClass::compute_for(other, self.distrusts_all_scripts) == class
+                        && list_digits(other) == list_digits(reference)
+                }
+            };
+            let entries =
+                self.get_entries(payment, Key::Digits { digits: list_digits(reference), class });
+            let has_many_rows = entries.len() > MAX_UNINDEXED_ROW_COUNT;
+            match has_many_rows.then(|| self.list_window_candidates(payment, reference)).flatten() {
+                Some(entries) => entries.map(|it| it.index).find(is_similar),
+                None => entries.iter().map(|it| it.1).find(is_similar),
+            }
+        })
+    }
+
+    fn get_entries(&self, payment: Payment, key: Key) -> &[(u64, usize)] {
+        let hash = self.hasher.hash_one((payment, key));
+        let entries = &self.entries[self.entries.partition_point(|it| it.0 < hash)..];
+        &entries[..entries.partition_point(|it| it.0 == hash)]
+    }
+
+    fn get_encoding_entries(&self, payment_hash: u64) -> &[EncodingEntry] {
+        let entries = &self.encoding_entries;
+        let entries = &entries[entries.partition_point(|it| it.payment_hash < payment_hash)..];
+        &entries[..entries.partition_point(|it| it.payment_hash == payment_hash)]
+    }
+
+    /// Returns `None` if every row of `payment` is a candidate.
+    fn list_window_candidates(
+        &self,
+        payment: Payment,
+        reference: &str,
+    ) -> Option<impl Iterator<Item = &EncodingEntry>> {
+        let payment_hash = self.hasher.hash_one(payment);
+        let entries = self.get_encoding_entries(payment_hash);
+        let create_index =
+            || WindowIndex::new(entries.iter().map(|it| split_row(&self.rows[it.index]).1));
+        let index = self.window_indexes.get(&payment_hash)?.get_or_init(create_index);
+        Some(index.list_candidates(reference)?.map(|it| &entries[it]))
+    }
+
     fn find_lossy_save(&self, payment: Payment, reference: &str) -> Option<usize> {
-        let (hash, entries) = (self.hasher.hash_one(payment), &self.encoding_entries);
-        let entries = &entries[entries.partition_point(|it| it.payment_hash < hash)..];
-        let entries = &entries[..entries.partition_point(|it| it.payment_hash == hash)];
+        let entries = self.get_encoding_entries(self.hasher.hash_one(payment));
         // Neither of two references with the same characters outside ASCII has lost one.
         let hash = self.hasher.hash_one(collect_non_ascii_characters(reference));
         let lower = &entries[..entries.partition_point(|it| it.character_hash < hash)];
@@ -140,12 +204,16 @@ impl<'a> SimilarRows<'a> {
             return None;
         }
         let text = EncodableText::new(reference);
-        lower.iter().chain(higher).find_map(|entry| {
+        let compare_entry = |entry: &EncodingEntry| {
             let get_row = || split_row(&self.rows[entry.index]);
             let row_text = entry.text.get_or_init(|| Box::new(EncodableText::new(get_row().1)));
             let is_save = text.can_lose_characters(row_text) || row_text.can_lose_characters(&text);
             (is_save && get_row().0 == payment).then_some(entry.index)
-        })
+        };
+        match self.list_window_candidates(payment, reference) {
+            Some(entries) => entries.filter(|it| it.character_hash != hash).find_map(compare_entry),
+            None => lower.iter().chain(higher).find_map(compare_entry),
+        }
     }
 
     fn find_same_bytes(&self, payment: Payment, reference: &str) -> Option<usize> {
@@ -160,10 +228,7 @@ impl<'a> SimilarRows<'a> {
 
     /// Returns the index and reference of each row of `payment` that has the hash of `key`.
     fn list_candidates(&self, payment: Payment, key: Key) -> impl Iterator<Item = (usize, &str)> {
-        let hash = self.hasher.hash_one((payment, key));
-        let start = self.entries.partition_point(|entry| entry.0 < hash);
-        let entries = self.entries[start..].iter().take_while(move |entry| entry.0 == hash);
-        entries.filter_map(move |&(_, index)| {
+        self.get_entries(payment, key).iter().filter_map(move |&(_, index)| {
             let (row_payment, reference) = split_row(&self.rows[index]);
             (row_payment == payment).then_some((index, reference))
         })
@@ -178,13 +243,6 @@ fn collect_non_ascii_characters(reference: &str) -> BTreeSet<char> {
     reference.chars().filter(|it| !it.is_ascii()).collect()
 }
 
-fn are_similar(left: &str, right: &str, distrusts_all_scripts: bool) -> bool {
-    let [left_characters, right_characters] = [left, right].map(list_significant_characters);
-    can_be_saved_as(&left_characters, &right_characters, distrusts_all_scripts)
-        || can_be_saved_as(&right_characters, &left_characters, distrusts_all_scripts)
-        || fold_reference(left) == fold_reference(right)
-}
-
 /// Removes case, accents, white space, punctuation and leading zeros.
 fn fold_reference(reference: &str) -> String {
     fold_text(reference).trim_start_matches('0').to_owned()
@@ -194,50 +252,12 @@ fn list_digits(reference: &str) -> String {
     reference.chars().filter(char::is_ascii_digit).skip_while(|&it| it == '0').collect()
 }
 
-/// Omits white space, leading zeros, and ASCII punctuation other than `?`.
-fn list_significant_characters(reference: &str) -> Vec<char> {
-    let is_significant =
-        |it: &char| *it == '?' || !(it.is_whitespace() || it.is_ascii_punctuation());
-    reference.nfc().filter(is_significant).skip_while(|&it| it == '0').collect()
-}
-
-/// Returns whether `character` is `?`, or a Latin letter or a symbol outside ASCII.
-fn is_latin_or_symbol(character: char) -> bool {
-    matches!(character, '?' | '\u{80}'..='\u{36f}' | '\u{1e00}'..='\u{1eff}')
-        || !character.is_alphanumeric()
-}
-
-/// Returns whether replacing characters of `original` that are not ASCII can give `saved`.
-fn can_be_saved_as(original: &[char], saved: &[char], distrusts_all_scripts: bool) -> bool {
-    // Each pair has the lengths of two prefixes that match.
-    let (mut pending, mut visited) = (vec![(0, 0)], HashSet::new());
-    while let Some((original_length, saved_length)) = pending.pop() {
-        let rest = &saved[saved_length..];
-        let Some(&character) = original.get(original_length) else {
-            if rest.is_empty() {
-                return true;
-            }
-            continue;
-        };
-        let can_become_ascii = is_latin_or_symbol(character);
-        let is_replacement = |it: char| match it {
-            _ if character.is_ascii_alphanumeric() || it.is_ascii_digit() => false,
-            'A'..='Z' | 'a'..='z' => can_become_ascii,
-            _ => can_become_ascii || distrusts_all_scripts || is_latin_or_symbol(it),
-        };
-        let replacement = rest.iter().take(MAX_REPLACEMENT_LENGTH);
-        let max_length = replacement.take_while(|&&it| is_replacement(it)).count();
-        let is_kept = rest.first().is_some_and(|it| it.to_uppercase().eq(character.to_uppercase()));
-        let lengths = usize::from(!can_become_ascii)..=max_length.max(is_kept.into());
-        let pairs = lengths.map(|length| (original_length + 1, saved_length + length));
-        pending.extend(pairs.filter(|&pair| visited.insert(pair)));
-    }
-    false
-}
-
 #[cfg(test)]
 mod tests {
     use encoding_rs::{WINDOWS_1251, WINDOWS_1252};
+
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+    use unicode_normalization::UnicodeNormalization;
 
     use super::*;
 
@@ -286,14 +306,109 @@ mod tests {
         }
     }
 
-    /// Strict Shift JIS lacks `髙`, and every listed encoding that has the saved text has it.
     #[test]
-    #[should_panic(expected = "the variant character is not recognized")]
     fn character_can_become_its_variant_in_an_unlisted_encoding() {
-        assert!(
-            is_found("給与振込 髙橋様", "給与振込 高橋様"),
-            "the variant character is not recognized"
-        );
+        for (original, saved) in [
+            ("給与振込 髙橋様", "給与振込 高橋様"),
+            ("給与 德田様 ㈱山﨑 ①", "給与 徳田様 (株)山崎 ?"),
+            ("給与 德田様 4～5月", "給与 徳田様 4〜5月"),
+            ("給与 髙﨑様①", "給与 高﨑様①"),
+            ("給与 𠮷田様", "給与 吉田様"),
+            ("三月工资 朱镕基", "三月工资 朱熔基"),
+            ("三月工资 張伟", "三月工资 张伟"),
+            ("급여 김샾", "급여 김샵"),
+            ("薪資 陳恒", "薪資 陳恆"),
+        ] {
+            assert!(
+                is_found(original, saved) && is_found(saved, original),
+                "the variant character is not recognized: {original} as {saved}"
+            );
+        }
+    }
+
+    #[test]
+    fn monthly_files_with_variant_characters_differ() {
+        let numerals = ["一", "二", "三", "十", "十一", "十二", "１", "１２", "2", "11"];
+        for name in ["給与 髙橋様", "給与 高橋様", "工资 朱镕基", "工资 王伟", "薪資 陳恒"]
+        {
+            for (index, left) in numerals.iter().enumerate() {
+                for right in &numerals[..index] {
+                    let [left, right] = [left, right].map(|it| format!("{it}月{name}"));
+                    assert!(!is_found(&left, &right), "{left} and {right}");
+                }
+            }
+        }
+        assert!(!is_found("一〇月工资 王伟", "一一月工资 王伟"));
+    }
+
+    /// An index of one row has no [`WindowIndex`].
+    #[test]
+    fn index_of_many_rows_finds_what_the_indexes_of_single_rows_find() {
+        let parts = [
+            "0",
+            "7",
+            "a",
+            "b",
+            "Miete",
+            "SS",
+            "abcdefghij",
+            " ",
+            "-",
+            "?",
+            "ü",
+            "u\u{308}",
+            "ß",
+            "€",
+            "ı",
+            "ж",
+            "髙",
+            "高",
+            "三",
+            "①",
+            "\u{212a}",
+        ];
+        let (mut random, mut found_counts) = (StdRng::seed_from_u64(182), [0; 2]);
+        for round in 0..60 {
+            let mut create_reference = || {
+                let length = random.random_range(6..14);
+                // Without digits, the rows share the key of their digits.
+                let parts = &parts[if round % 2 == 0 { 2 } else { 0 }..];
+                String::from_iter((0..length).map(|_| *parts.choose(&mut random).unwrap()))
+            };
+            let references = Vec::from_iter((0..60).map(|_| create_reference()));
+            let rows = Vec::from_iter(references[..30].iter().map(|it| create_row(it)));
+            let create_index = |range| SimilarRows::new(&rows, range, round % 3 == 0);
+            let index = create_index(0..rows.len());
+            let single_indexes = Vec::from_iter((0..rows.len()).map(|it| create_index(it..it + 1)));
+            for reference in &references {
+                let mut characters = Vec::from_iter(reference.nfc().map(String::from));
+                let changed_index = random.random_range(0..characters.len());
+                characters[changed_index] = parts.choose(&mut random).unwrap().to_string();
+                let debit = create_debit(&characters.concat());
+                let (text, distrusts_all_scripts) = (&characters.concat(), round % 3 == 0);
+                let [left, right] =
+                    [reference, text].map(|it| Signature::new(it, distrusts_all_scripts));
+                let is_similar = are_similar(reference, text, distrusts_all_scripts);
+                assert!(left.may_be_similar(&right) || !is_similar, "{reference} as {text}");
+                let found = index.find_row(&debit);
+                match found {
+                    Some(row_index) => {
+                        assert!(single_indexes[row_index].find_row(&debit).is_some())
+                    }
+                    None => {
+                        let expected = single_indexes.iter().find_map(|it| it.find_row(&debit));
+                        assert_eq!(
+                            expected.map(|it| &references[it]),
+                            None,
+                            "{:?}",
+                            debit.reference
+                        );
+                    }
+                }
+                found_counts[usize::from(found.is_some())] += 1;
+            }
+        }
+        assert!(found_counts.iter().all(|&count| count > 500), "{found_counts:?}");
     }
 
     #[test]
@@ -350,7 +465,8 @@ mod tests {
                 original.nfd().map(replace_other).collect(),
                 WINDOWS_1252.decode(original.as_bytes()).0.into_owned(),
             ] {
-                assert!(are_similar(&saved, original, false), "{original} as {saved}");
+                let is_folded = fold_reference(&saved) == fold_reference(original);
+                assert!(is_folded || are_similar(&saved, original, false), "{original} as {saved}");
             }
             let saved = WINDOWS_1251.decode(original.as_bytes()).0;
             assert!(are_similar(original, &saved, true), "{original} as {saved}");
