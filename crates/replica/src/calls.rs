@@ -33,8 +33,10 @@ const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
-    pub(crate) region: RegionId,
-    pub(crate) replica: Option<u8>,
+    /// The region.
+    pub region: RegionId,
+    /// The replica's index, or `None` for the leader.
+    pub replica: Option<u8>,
 }
 
 /// A read of data that the caller lacks.

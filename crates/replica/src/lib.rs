@@ -49,7 +49,7 @@ mod snapshot_schedule;
 mod snapshots;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
-pub use calls::{CallHost, CallInput};
+pub use calls::{Address, Call, CallHost, CallInput, CallResult};
 pub use commit_record::find_recorded_log_end;
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_host::{GatewayHost, GatewayInput, WanInput};

@@ -15,3 +15,4 @@ mod repair;
 mod resumption;
 mod revocation;
 mod snapshots;
+mod used_ids;
