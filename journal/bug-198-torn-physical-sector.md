@@ -52,3 +52,12 @@ destroys a physical sector in each file that has unsynced writes.
 average. A batch above the slot size (256 KiB, and 64 or 128 KiB in the first two segments) takes two syncs, and
 a change of segment 3 or 4 instead of one. The slots take 512 KiB for each replica, and the padding less than
 4 KiB for each segment.
+
+`storage_benchmark sync` runs 21 logs on one ext4 disk. These are the ranges of three alternating runs with
+zero-filled segments, on a 32-core machine with a load average of 64 to 98. Times are in ms for one commit.
+
+| Batch of each log | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| 500 B at 500/s | 0.52-0.73 | 1.03-1.08 | 2.9-4.5 | 3.7-6.0 |
+| 4 kB at 500/s | 0.85-0.95 | 1.56-1.74 | 5.3-7.5 | 5.3-5.9 |
+| 40 kB, saturated | 2.6-2.9 | 3.5-4.0 | 8.5-9.5 | 9.6-11.0 |
