@@ -6,11 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{Genesis, RegionId, SignedStatement};
+use zledger_types::{Genesis, RegionId};
 
 use crate::readable::get_region_name;
 use crate::remote::Remote;
-use crate::{Failure, Finding, Witness};
+use crate::{Failure, Finding};
 
 /// What the statuses of some replicas report.
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Cluster {
             })?;
             let pin_replica = |index| {
                 let (genesis, client) = (genesis.clone(), client.pin_replica(name, index)?);
-                Ok(Remote { genesis, client, region, replica: Some(index) })
+                Ok(Remote { genesis, other_keys: None, client, region, replica: Some(index) })
             };
             (0..urls.len()).map(pin_replica).collect::<Result<_>>()
         };
@@ -51,15 +51,6 @@ impl Cluster {
     /// The trust root.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
-    }
-
-    /// See [`Remote::attest`].
-    pub(crate) async fn attest_region(
-        &self,
-        region: RegionId,
-        witnesses: &[Witness],
-    ) -> Result<SignedStatement, Failure> {
-        self.explain_failure(region, self.get_region(region).attest(witnesses).await).await
     }
 
     /// A region that has stopped answering because of an alarm about itself is at fault, and not
@@ -100,6 +91,7 @@ impl Cluster {
 
     /// Returns a remote that fails over between the replicas of `region`.
     pub(crate) fn get_region(&self, region: RegionId) -> Remote {
-        Remote { genesis: self.genesis.clone(), client: self.client.clone(), region, replica: None }
+        let (genesis, client) = (self.genesis.clone(), self.client.clone());
+        Remote { genesis, other_keys: None, client, region, replica: None }
     }
 }

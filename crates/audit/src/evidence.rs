@@ -143,7 +143,8 @@ impl Evidence {
         }
     }
 
-    fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
+    /// Checks the proofs, and none of the signatures outside an alarm.
+    pub(crate) fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
         match self {
             Self::Rollback { witness, challenge, statement } => {
                 verify_rollback(witness, challenge, statement)

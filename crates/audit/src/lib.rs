@@ -10,6 +10,7 @@
 //! The crate shares no code with the state machine or the HTTP server, and so cannot share their
 //! bugs. `docs/auditing.md` is the guide.
 
+mod branches;
 mod chain_check;
 mod checkpoints;
 mod cluster;
@@ -30,6 +31,7 @@ mod request;
 mod watch;
 mod witness;
 
+pub use branches::MemberBranches;
 pub use chain_check::ChainCheck;
 pub use cluster::Cluster;
 pub use document::parse_document;

@@ -14,7 +14,7 @@ use zledger_types::{
 
 use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
 use crate::request::{Content, describe_request};
-use crate::{AuditError, Witness};
+use crate::{AuditError, MemberBranches, Witness};
 
 /// Bounds the cache at about 140 MB.
 const MAX_CACHED_SIGNATURE_COUNT: usize = 3 << 20;
@@ -116,6 +116,7 @@ pub fn verify_reply(reply: &SavedReply, genesis: &Genesis) -> Result<Vec<ProvenE
 /// Verifies a sequence of replies, and each block's signature only once.
 pub struct ReplyVerifier<'a> {
     genesis: &'a Genesis,
+    branches: Option<&'a MemberBranches>,
     /// The hashes of the verified pairs of header and signature.
     verified: HashSet<Hash>,
     new_receipts: Vec<Receipt>,
@@ -124,7 +125,13 @@ pub struct ReplyVerifier<'a> {
 impl<'a> ReplyVerifier<'a> {
     /// Returns a verifier that trusts the keys of `genesis`.
     pub fn new(genesis: &'a Genesis) -> Self {
-        Self { genesis, verified: HashSet::new(), new_receipts: Vec::new() }
+        Self { genesis, branches: None, verified: HashSet::new(), new_receipts: Vec::new() }
+    }
+
+    /// Also accepts the keys of `branches`. The caller must not trust the results of a region that
+    /// [`MemberBranches::list_findings`] has afterwards.
+    pub fn with_branches(self, branches: &'a MemberBranches) -> Self {
+        Self { branches: Some(branches), ..self }
     }
 
     /// See [`verify_reply`].
@@ -148,7 +155,12 @@ impl<'a> ReplyVerifier<'a> {
         if self.verified.contains(&key) {
             return receipt.verify_events().map_err(AuditError::Receipt);
         }
-        if let Err(error) = receipt.verify(self.genesis) {
+        let is_on_branch = self.branches.is_some_and(|branches| {
+            branches.check_signature(self.genesis, receipt.header.region, |it| {
+                receipt.verify(it).is_ok()
+            })
+        });
+        if !is_on_branch && let Err(error) = receipt.verify(self.genesis) {
             if Witness::Receipt(receipt.clone()).verify_as_evidence(self.genesis).is_err() {
                 return Err(AuditError::Receipt(error));
             }

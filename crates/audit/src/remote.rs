@@ -27,6 +27,8 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct Remote {
     pub genesis: Arc<Genesis>,
+    /// Present if the witnesses can have keys of member sets that the region has lost.
+    pub other_keys: Option<Arc<Genesis>>,
     pub client: Client,
     pub region: RegionId,
     pub replica: Option<usize>,
@@ -171,14 +173,18 @@ impl Remote {
         Finding::unattributed(FindingKind::Alarm, detail)
     }
 
+    /// Returns the member sets of all regions that this one has recorded, which are not verified.
+    pub async fn read_member_sets(&self) -> Result<Vec<Arc<EndorsedMemberSet>>, Failure> {
+        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
+        let sets = self.require_reply(reply)?.sets;
+        sets.iter().map(|it| self.decode_value("a member set", it).map(Arc::new)).collect()
+    }
+
     /// Adds the member sets that verify all that the region has signed so far. Returns a fork of
     /// another region's sets, which does not prevent the verification of this region.
     pub async fn merge_member_sets(&self) -> Result<Option<Finding>, Failure> {
-        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
         let mut forks = BTreeMap::new();
-        for base64 in &self.require_reply(reply)?.sets {
-            let endorsed: Arc<EndorsedMemberSet> =
-                Arc::new(self.decode_value("a member set", base64)?);
+        for endorsed in self.read_member_sets().await? {
             if let Entry::Vacant(entry) = forks.entry(endorsed.set.region)
                 && let Err(error) = self.genesis.add_member_set(&endorsed)
             {
@@ -248,7 +254,7 @@ impl Remote {
     }
 
     /// Returns the finding that no key of the trust root signs `subject`, which accuses no region.
-    fn describe_foreign_reply(&self, subject: &str, cause: impl Display) -> Finding {
+    pub fn describe_foreign_reply(&self, subject: &str, cause: impl Display) -> Finding {
         let (replica, name) = (self.describe_replica(), self.get_region_name());
         let detail = format!(
             "{subject} from the URL of {replica} of {name} is invalid: {cause}; check that the \
@@ -321,7 +327,14 @@ impl Remote {
     }
 
     fn report_evidence(&self, evidence: Evidence) -> Failure {
-        let finding = Finding::from_evidence(&self.genesis, &evidence);
+        let finding = Finding::from_evidence(&self.genesis, &evidence).or_else(|| {
+            let other_keys = self.other_keys.as_ref()?;
+            // No document can have the keys of both sides of a fork.
+            Finding::from_evidence(other_keys, &evidence).or_else(|| {
+                let (region, kind, detail) = evidence.find_fault(&self.genesis).ok()?;
+                Some(Finding::new(&self.genesis, region, kind, detail))
+            })
+        });
         // A member set that has arrived since a part was verified can invalidate that part.
         let describe_failure = || {
             let region = self.get_region_name();

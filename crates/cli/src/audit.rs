@@ -17,7 +17,7 @@ use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::runtime::Runtime;
-use zledger_audit::{Cluster, Failure, Finding};
+use zledger_audit::{AuditError, Cluster, Finding};
 use zledger_client::ClientConfig;
 use zledger_client::api::MemberSets;
 use zledger_config::{ClusterFile, load_trust_root, write_json};
@@ -119,22 +119,22 @@ struct TrustOptions {
     member_sets: Vec<PathBuf>,
 }
 
-impl TrustOptions {
-    /// Also adds the member sets in `found_paths`.
-    fn load_genesis(&self, found_paths: &[PathBuf]) -> Result<Genesis> {
-        load_genesis(&self.trust_root, &[&self.member_sets, found_paths].concat())
-    }
-}
-
 /// Reads `trust_root`, and adds the saved replies of `GET /v1/member-sets` in `member_set_paths`.
 pub fn load_genesis(trust_root: &Path, member_set_paths: &[PathBuf]) -> Result<Genesis> {
     let genesis = load_trust_root(trust_root)?;
-    for path in member_set_paths {
-        let document: MemberSets = zledger_config::read_json(path)?;
-        zledger_audit::add_member_sets(&genesis, &document.sets)
-            .with_context(|| format!("the member sets in {} are invalid", path.display()))?;
-    }
+    load_member_sets(member_set_paths, |sets| zledger_audit::add_member_sets(&genesis, sets))?;
     Ok(genesis)
+}
+
+fn load_member_sets(
+    paths: &[PathBuf],
+    add_sets: impl Fn(&[String]) -> Result<(), AuditError>,
+) -> Result<()> {
+    paths.iter().try_for_each(|path| {
+        let document: MemberSets = zledger_config::read_json(path)?;
+        add_sets(&document.sets)
+            .with_context(|| format!("the member sets in {} are invalid", path.display()))
+    })
 }
 
 /// Runs `zledger audit`.
@@ -157,18 +157,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         std::process::exit(FINDING_EXIT_STATUS);
     }
     Ok(())
-}
-
-/// Returns the finding of `failure`, after printing it if `json` is set.
-fn report_failure(failure: Failure, json: bool, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let findings = match failure {
-        Failure::Finding(finding) => vec![*finding],
-        Failure::Incomplete(error) => return Err(error),
-    };
-    if json {
-        writeln!(output, "{}", json!({"findings": findings}))?;
-    }
-    Ok(findings)
 }
 
 /// Writes the first evidence of `findings` to `path`, and each further one to `path.N`.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use zledger_audit::{
-    ChainCheck, Cluster, Failure, Finding, ReplayOptions, WatchState, export_history,
-    replay_export, watch_once,
+    ChainCheck, Cluster, Failure, Finding, MemberBranches, ReplayOptions, WatchState,
+    export_history, replay_export, watch_once,
 };
 
 use super::Runner;
@@ -133,8 +133,13 @@ impl Runner {
             let receipts = (saved.verify_receipts(cluster.genesis()))
                 .with_context(|| format!("a receipt of {name} is invalid"))?;
             let saved_count = receipts.len();
-            let mut check = ChainCheck::new(&cluster);
-            match check.check_receipts(receipts).await.and_then(|()| check.require_completion()) {
+            let branches = MemberBranches::default();
+            let mut check = ChainCheck::new(&cluster, &branches);
+            match check
+                .check_receipts(receipts)
+                .await
+                .and_then(|()| Ok(check.require_completion()?))
+            {
                 Ok(()) => receipt_count += saved_count,
                 Err(Failure::Finding(finding)) => self.record_finding(*finding),
                 Err(failure) => omission = Some(format!("{failure:#}")),

@@ -31,7 +31,7 @@ enum Input {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis(&[])?;
+    let genesis = super::load_genesis(&arguments.trust.trust_root, &arguments.trust.member_sets)?;
     let (name, input) = (arguments.file.display(), open_input(&arguments.file)?);
     let input = parse_document(&read_document(input)?)
         .with_context(|| format!("{name} is not an evidence file"))?;

@@ -11,16 +11,17 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use zledger_audit::{
-    AuditError, ChainCheck, Cluster, Failure, Finding, ProvenEvent, ReplyVerifier, SavedReply,
-    parse_document,
+    AuditError, ChainCheck, Cluster, Failure, Finding, MemberBranches, ProvenEvent, ReplyVerifier,
+    SavedReply, parse_document,
 };
 use zledger_iso20022::SavedReport;
 use zledger_types::{Genesis, ReceiptError};
 
 use super::{
     ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
-    open_input, read_document, report_failure, save_evidence,
+    load_member_sets, open_input, read_document, save_evidence,
 };
+use crate::escape::escape_value;
 
 /// The chain is checked, and the lines are printed, after this many results.
 const BATCH_RESULT_COUNT: usize = 16_384;
@@ -50,7 +51,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis(&list_saved_member_sets(&arguments.file)?)?;
+    let (genesis, branches) =
+        (zledger_config::load_trust_root(&arguments.trust.trust_root)?, MemberBranches::default());
+    let paths = [arguments.trust.member_sets.clone(), list_saved_member_sets(&arguments.file)?];
+    load_member_sets(&paths.concat(), |sets| branches.add_member_sets(&genesis, sets))?;
     let open_cluster = |path| arguments.connection.open_cluster(path, Some(genesis.clone()));
     let cluster = arguments.cluster.as_deref().map(open_cluster).transpose()?;
     let genesis = cluster.as_ref().map_or(&genesis, Cluster::genesis);
@@ -58,7 +62,14 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         Some(_) => "all are in the present chain".to_owned(),
         None => describe_known_keys(genesis),
     };
-    match create_runtime()?.block_on(verify_file(arguments, genesis, cluster.as_ref(), output)) {
+    let verification = verify_file(arguments, genesis, &branches, cluster.as_ref(), output);
+    let (result, mut findings) = (create_runtime()?.block_on(verification), Vec::new());
+    for (region, finding) in branches.list_findings() {
+        eprintln!("not verified: the receipts of {}", genesis.get_region_name(region));
+        findings.push(finding);
+    }
+    match result {
+        Ok(_) if !findings.is_empty() => {}
         Ok(Summary { result_count, unrecorded_count, is_status_report }) => {
             if unrecorded_count > 0 {
                 eprintln!(
@@ -76,13 +87,15 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
                 )?;
             }
         }
-        Err(failure) => {
-            let findings = report_failure(failure, arguments.json, output)?;
-            save_evidence(&findings, &get_evidence_path(&arguments.evidence, &arguments.file));
-            return Ok(findings);
-        }
+        Err(Failure::Finding(finding)) => findings.insert(0, *finding),
+        Err(Failure::Incomplete(error)) if findings.is_empty() => return Err(error),
+        Err(error) => eprintln!("error: {}", escape_value(&format!("{error:#}"))),
     }
-    Ok(Vec::new())
+    if arguments.json && !findings.is_empty() {
+        writeln!(output, "{}", json!({"findings": findings}))?;
+    }
+    save_evidence(&findings, &get_evidence_path(&arguments.evidence, &arguments.file));
+    Ok(findings)
 }
 
 /// Returns the files `REPLIES.member-sets-*.json`, which the SDK saves next to `replies_path`.
@@ -126,6 +139,8 @@ struct Summary {
 
 struct Batch<'a> {
     verifier: ReplyVerifier<'a>,
+    genesis: &'a Genesis,
+    branches: &'a MemberBranches,
     chain: Option<ChainCheck<'a>>,
     /// Results that are valid offline, and are printed once the chain is known to contain them.
     events: Vec<ProvenEvent>,
@@ -167,18 +182,14 @@ impl Batch<'_> {
     }
 
     /// Adds all of `input`, which is a pacs.002.
-    async fn add_status_report(
-        &mut self,
-        input: impl Read,
-        genesis: &Genesis,
-    ) -> Result<(), Failure> {
+    async fn add_status_report(&mut self, input: impl Read) -> Result<(), Failure> {
         let report = SavedReport::parse(&read_document(input)?).context("expected a pacs.002")?;
         let reply = report.summary.to_batch_reply().map_err(anyhow::Error::from)?;
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());
         };
         let transfers = events.iter().map(|event| event.transfer.as_ref());
-        let ids = report.check_transfers(transfers, genesis).map_err(anyhow::Error::from)?;
+        let ids = report.check_transfers(transfers, self.genesis).map_err(anyhow::Error::from)?;
         events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);
         self.summary.unrecorded_count += report.summary.transactions.len() - events.len();
         self.events.extend(events);
@@ -190,6 +201,10 @@ impl Batch<'_> {
         if let Some(chain) = &mut self.chain {
             chain.check_receipts(receipts).await?;
             self.events.retain(|event| chain.is_checked(&event.position.region));
+        }
+        for region in self.branches.list_findings().into_keys() {
+            let name = self.genesis.get_region_name(region);
+            self.events.retain(|event| event.position.region != name);
         }
         self.summary.result_count += self.events.len();
         for event in self.events.drain(..) {
@@ -227,6 +242,7 @@ fn skip_white_space(input: &mut impl BufRead) -> io::Result<Option<u8>> {
 async fn verify_file(
     arguments: &Arguments,
     genesis: &Genesis,
+    branches: &MemberBranches,
     cluster: Option<&Cluster>,
     output: &mut impl Write,
 ) -> Result<Summary, Failure> {
@@ -235,14 +251,16 @@ async fn verify_file(
         skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
     let is_status_report = first_byte == b'<';
     let mut batch = Batch {
-        verifier: ReplyVerifier::new(genesis),
-        chain: OptionFuture::from(cluster.map(ChainCheck::start)).await,
+        verifier: ReplyVerifier::new(genesis).with_branches(branches),
+        genesis,
+        branches,
+        chain: OptionFuture::from(cluster.map(|it| ChainCheck::start(it, branches))).await,
         events: Vec::new(),
         summary: Summary { is_status_report, ..Summary::default() },
     };
     for number in 1_u64.. {
         let has_more = match is_status_report {
-            true => batch.add_status_report(&mut input, genesis).await.map(|()| false),
+            true => batch.add_status_report(&mut input).await.map(|()| false),
             false => batch.add_reply(&mut input).await,
         };
         let has_more = match has_more {
@@ -259,9 +277,6 @@ async fn verify_file(
             break;
         }
     }
-    if let Some(chain) = &batch.chain {
-        chain.list_unchecked().for_each(|it| eprintln!("not checked: any receipts of {it}"));
-        chain.require_completion()?;
-    }
+    batch.chain.iter().try_for_each(ChainCheck::require_completion)?;
     Ok(batch.summary)
 }

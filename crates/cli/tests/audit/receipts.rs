@@ -263,20 +263,111 @@ fn evidence_file_with_an_added_member_is_invalid() {
     servers.verify_evidence("evidence").expect_error("`lost_amount` is unknown");
 }
 
-#[test]
-fn fork_of_member_sets_does_not_stop_the_check_of_another_region() {
-    let servers = start_with_receipts();
-    let mut chains = execute_rounds(8);
-    let lost_set = chains[1].retire_keys(30);
-    std::sync::Arc::make_mut(&mut chains[0].genesis).add_member_set(&lost_set).unwrap();
-    chains[1].rotate_keys(31);
-    servers.serve_chains(&chains);
-    let run = verify_receipts(&servers, "");
-    run.expect_findings(&["fra"], "fork", "two different successors");
-    assert_eq!(run.stdout.matches("sg:1:1").count(), 10, "{run:?}");
-    assert!(run.stderr.contains("not checked: any receipts of fra"), "{run:?}");
+/// Appends the reply of `region` for the first transfer of `round` to the saved ones.
+fn save_reply(servers: &Servers, region: &str, round: u8) {
+    let (client, path) = (servers.create_client(), servers.get_path("replies"));
+    let reply = client.get_transfer(region, create_id(round, 0).into(), None);
+    let reply = json!(servers.runtime.block_on(reply).unwrap());
+    let replies = std::fs::read_to_string(&path).unwrap_or_default();
+    std::fs::write(path, format!("{replies}{reply}\n")).unwrap();
+}
 
-    servers.serve_chains(&execute_rounds(5)[..1]);
-    servers.serve_chains(&[Chain { region: RegionId(2), ..chains[0].clone() }]);
-    verify_receipts(&servers, "").expect_findings(&["sg"], "rollback", "");
+/// Makes `va` serve a set of `fra` that `fra` has lost, and that retires its keys above height 2.
+fn lose_member_set_of_fra(chains: &mut [Chain]) {
+    let lost_set = chains[1].retire_keys(2);
+    std::sync::Arc::make_mut(&mut chains[2].genesis).add_member_set(&lost_set).unwrap();
+}
+
+#[test]
+fn lost_member_set_concerns_only_the_receipts_of_its_region() {
+    for (kind, text) in [("rollback", "member set 1"), ("fork", "two different successors")] {
+        let (servers, mut chains) = (start_with_receipts(), execute_rounds(8));
+        lose_member_set_of_fra(&mut chains);
+        if kind == "fork" {
+            chains[1].rotate_keys(3);
+        }
+        servers.serve_chains(&chains);
+        let run = verify_receipts(&servers, "");
+        assert_eq!((run.status, run.stdout.lines().count()), (0, 10), "{run:?}");
+
+        save_reply(&servers, "fra", 6);
+        save_reply(&servers, "va", 6);
+        let run = verify_receipts(&servers, "");
+        run.expect_findings(&["fra"], kind, text);
+        let counts = ["sg:1:1", "fra:1:1", "va:1:1"].map(|it| run.stdout.matches(it).count());
+        assert_eq!(counts, [10, 0, 1], "{run:?}");
+        assert!(run.stderr.contains("not verified: the receipts of fra"), "{run:?}");
+    }
+}
+
+/// A client keeps working with a region whose lost set it can read from another.
+#[test]
+fn client_takes_the_member_sets_of_a_region_only_from_that_region() {
+    for rotates_again in [false, true] {
+        let mut chains = execute_rounds(8);
+        lose_member_set_of_fra(&mut chains);
+        if rotates_again {
+            chains[1].rotate_keys(3);
+        }
+        let servers = Servers::start(chains);
+        for regions in [["va", "fra"], ["fra", "va"]] {
+            let client = servers.create_client();
+            for region in regions {
+                let reply = client.get_transfer(region, create_id(6, 0).into(), None);
+                servers.runtime.block_on(reply).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn running_client_follows_a_fork_of_member_sets_unless_only_retired_keys_endorse_it() {
+    for is_followed in [true, false] {
+        let (mut lost, mut surviving) = (execute_rounds(8), execute_rounds(8));
+        match is_followed {
+            true => lost[0].remove_last_replica(2),
+            false => lost[0].rotate_keys(2),
+        }
+        surviving[0].rotate_to_other_keys(3);
+        let servers = Servers::start(lost);
+        let client = servers.create_client().pin_replica("sg", 0).unwrap();
+        let read_transfer =
+            || servers.runtime.block_on(client.get_transfer("sg", create_id(6, 0).into(), None));
+        read_transfer().unwrap();
+        servers.serve_chains(&surviving);
+        match read_transfer() {
+            Ok(_) => assert!(is_followed),
+            Err(error) => {
+                assert!(!is_followed && error.to_string().contains("only retired keys"), "{error}")
+            }
+        }
+    }
+}
+
+/// The region loses a key rotation with the blocks that the new keys acknowledged, and repeats it.
+#[test]
+fn saved_member_sets_of_both_sides_of_a_fork_prove_it_and_identify_the_lost_receipt() {
+    let (mut lost, mut surviving) = (execute_rounds(8), execute_rounds(4));
+    lost[0].rotate_keys(2);
+    surviving[0].rotate_to_other_keys(3);
+    let servers = Servers::start(lost);
+    let save_member_sets = |name: &str| {
+        let reply = servers.runtime.block_on(servers.create_client().get_member_sets("sg"));
+        let path = servers.get_path(&format!("replies.member-sets-{name}.json"));
+        write_json(&path, &reply.unwrap()).unwrap();
+    };
+    save_reply(&servers, "fra", 3);
+    save_reply(&servers, "sg", 6);
+    save_member_sets("lost");
+    servers.serve_chains(&surviving);
+    for _ in 0..2 {
+        let run = verify_receipts(&servers, "");
+        run.expect_mixed_findings(&["sg fork", "sg rollback"]);
+        assert!(run.stderr.contains(&create_id(6, 0).to_string()), "{run:?}");
+        servers.verify_evidence("evidence").expect_findings(&["sg"], "fork", "successors");
+        save_member_sets("surviving");
+    }
+    let run = servers.run_audit("verify-receipt replies --trust-root trust-root.json");
+    run.expect_findings(&["sg"], "fork", "two different successors");
+    assert!(run.stdout.contains("fra:1:1") && !run.stdout.contains("sg:1:1"), "{run:?}");
 }

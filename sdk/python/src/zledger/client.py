@@ -358,7 +358,7 @@ class Client:
         # Saved first, because other threads keep receipts as soon as the keys are known.
         if self._receipt_file:
             self._receipt_file.save_member_sets(region, reply.number, body)
-        self._trust_root.add_member_sets(reply.sets)
+        self._trust_root.follow_region(region, reply.sets)
 
     def _keep_reply(self, body: bytes) -> None:
         if self._receipt_file:

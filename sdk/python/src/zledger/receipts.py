@@ -1,6 +1,7 @@
 """Verifies receipts offline, and keeps them in a file."""
 
 import fcntl
+import hashlib
 import json
 import mmap
 import os
@@ -117,12 +118,16 @@ class ReceiptFile:
     def save_member_sets(self, region: str, number: int, body: bytes) -> None:
         """Keep a reply of `GET /v1/member-sets` next to the file, unless it adds no set.
 
-        `number` does not identify a reply, which also has the sets of other regions.
+        `number` does not identify a reply, which also has the sets of other regions. A restored
+        region can also reuse it, and the earlier file may be the last proof of the lost receipts.
         """
         path, sets = Path(f"{self._path}.member-sets-{region}-{number}.json"), _list_sets(body)
         if sets:
             with self._open_locked():
-                if not (path.exists() and sets <= _list_sets(path.read_bytes())):
+                if not (sets <= (saved := _read_sets(path)) or saved <= sets):
+                    digest = hashlib.sha256(" ".join(sorted(sets)).encode()).hexdigest()
+                    path = path.with_suffix(f".{digest[:16]}.json")
+                if not sets <= _read_sets(path):
                     self._replace_file(path, body)
                 self._member_sets[path] = path.read_bytes()
 
@@ -185,6 +190,10 @@ def _is_torn_reply(line: bytes) -> bool:
     except ValueError:
         return line.startswith((b"{", b"\0"))
     return False
+
+
+def _read_sets(path: Path) -> set[str]:
+    return _list_sets(path.read_bytes()) if path.exists() else set()
 
 
 def _list_sets(body: bytes) -> set[str]:
