@@ -25,7 +25,7 @@ impl BacklogMonitor {
     pub fn handle_view(&mut self, now_ms: u64, region: RegionId, view: &RegionView) {
         let peers = view.peers.iter();
         let replaying = peers.filter(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
-        let cursors = replaying.map(|peer| peer.resolved_count.wrapping_add(peer.decided_count));
+        let cursors = replaying.map(|peer| peer.get_replay_cursor(region));
         self.progress = cursors.reduce(u64::wrapping_add);
         self.timer.observe_progress(self.progress, now_ms * 1000);
     }
@@ -41,8 +41,5 @@ fn count_replaying(region: RegionId, peer: &PeerView) -> u64 {
     if peer.link.mode == LinkMode::Autonomous && peer.link.target_count <= peer.resolved_count {
         return 0;
     }
-    let channel = peer.anchor.as_ref().and_then(|anchor| anchor.head.channels.get(region.index()));
-    let incoming =
-        channel.map_or(0, |channel| channel.sent_count.saturating_sub(peer.decided_count));
-    incoming.saturating_add(peer.sent_count.saturating_sub(peer.resolved_count))
+    peer.count_incoming(region).saturating_add(peer.count_outgoing())
 }

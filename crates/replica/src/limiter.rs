@@ -10,9 +10,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_state::Ledger;
 use zledger_types::{
-    Administration, BankId, BankLimits, IMPORT_MARKER_PREFIX, Limit, LimitRefusal, LimitStatus,
-    LimitUsage, MemoryStatus, Now, Outcome, Reference, Request, StatusChange, StorageStatus,
-    Transfer,
+    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit,
+    LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, Now, Outcome, Reference, Request,
+    StatusChange, StorageStatus, Transfer,
 };
 
 use crate::node::Resource;
@@ -112,9 +112,24 @@ struct State {
     disk_allowance_bytes: u64,
     memory: Option<MemoryStatus>,
     refusal_counts: BTreeMap<Limit, u64>,
+    /// The previous block's Unix time, and the monotonic time of its execution.
+    last_block: Option<Now>,
 }
 
 impl State {
+    /// A clock that is behind `block` cannot show its age. The earlier usage is then dated back by
+    /// the ledger time that a replay has covered beyond its own duration.
+    fn record_block_time(&mut self, block: Now, now: Now) {
+        let Some(last) = self.last_block.replace(block) else { return };
+        if block.unix_ms > now.unix_ms + CLOCK_TOLERANCE_MS {
+            let skipped_us = (block.unix_ms.saturating_sub(last.unix_ms).saturating_mul(1000))
+                .saturating_sub(block.monotonic_us.saturating_sub(last.monotonic_us));
+            for usage in self.banks.values_mut() {
+                usage.time_us = usage.time_us.saturating_sub_unsigned(skipped_us);
+            }
+        }
+    }
+
     fn get_account_usage(&self, bank: BankId) -> LimitUsage {
         let used = self.banks.get(&bank).map_or(0, |usage| usage.account_count);
         let capacity = self.administration.bank_limits.get_max_accounts(bank, used);
@@ -166,6 +181,7 @@ impl Limiter {
             disk_allowance_bytes: u64::MAX,
             memory: None,
             refusal_counts: BTreeMap::new(),
+            last_block: None,
         }))
     }
 
@@ -178,6 +194,7 @@ impl Limiter {
         time_ms: u64,
         now: Now,
     ) {
+        self.0.lock().record_block_time(Now { unix_ms: time_ms, ..now }, now);
         let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
         let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
         let mut outcomes = outcomes.iter();

@@ -119,7 +119,8 @@ impl Maintenance {
 
     fn observe_view(&mut self, now_us: u64) {
         let view = self.context.history.get_view();
-        let counts = view.list_reconciling_peers().map(|it| it.resolved_count + it.decided_count);
+        let counts =
+            view.list_reconciling_peers().map(|it| it.get_replay_cursor(self.context.region()));
         self.is_draining =
             self.drain_timer.observe_progress(counts.reduce(u64::wrapping_add), now_us);
         // The releases that cannot read such pages refuse the directory from this version on.

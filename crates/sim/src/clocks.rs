@@ -82,6 +82,8 @@ impl World {
                 if ledger_lead_ms > MAX_LEAD_MS as u64 { unix_ms + ledger_lead_ms } else { 0 };
             let (earliest_ms, latest_ms) =
                 bounds.map_or((unix_ms, 0), |it| (it.earliest_ms, it.latest_ms));
+            // A paused ledger time can be before the lower bound.
+            let earliest_ms = if source == TimeSource::None { 0 } else { earliest_ms };
             let mut deadlines_ms = self.checker.list_next_deadlines_ms(from, to);
             status.leader == Some(status.replica)
                 && source != TimeSource::Minority

@@ -72,7 +72,7 @@ pub enum TimeSource {
 /// The Unix times between which the true time lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeBounds {
-    /// The time that a block may have, or 0.
+    /// A time that has passed, or 0. Unless the time is paused, a block may have it.
     pub earliest_ms: u64,
     /// A deadline from this time on has not passed.
     pub latest_ms: u64,

@@ -209,3 +209,25 @@ impl GlobalState {
         self.latest_checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.number)
     }
 }
+
+impl PeerView {
+    /// Returns the number of the peer's known holds for `own_region` that are undecided.
+    pub fn count_incoming(&self, own_region: RegionId) -> u64 {
+        let channel = self.anchor.as_ref().and_then(|it| it.head.channels.get(own_region.index()));
+        channel.map_or(0, |channel| channel.sent_count.saturating_sub(self.decided_count))
+    }
+
+    /// Returns the number of unresolved holds for the peer.
+    pub fn count_outgoing(&self) -> u64 {
+        self.sent_count.saturating_sub(self.resolved_count)
+    }
+
+    /// Returns the cursor of the direction with the larger backlog. Live traffic in the other
+    /// direction is no progress of the replay.
+    pub fn get_replay_cursor(&self, own_region: RegionId) -> u64 {
+        match self.count_incoming(own_region) > self.count_outgoing() {
+            true => self.decided_count,
+            false => self.resolved_count,
+        }
+    }
+}

@@ -111,6 +111,8 @@ fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
     while count_scans(&cluster) == scan_count {
         assert!(cluster.now_ms < start_ms + expected_ms + 5000, "the scan is still deferred");
         assert!(cluster.can_serve(0, 1));
+        // The opposite direction has live traffic.
+        cluster.regions[0].view.peers[1].decided_count += 1;
         cluster.regions[0].view.peers[1].resolved_count =
             (cluster.now_ms - start_ms) / 1000 * resolved_per_second;
         cluster.run_for(10);

@@ -358,12 +358,19 @@ impl Batcher {
         Ok(AssignedPositions { height, positions: positions.collect() })
     }
 
-    /// Only the destination judges the deadline of a cross-region transfer.
+    /// Only the destination judges the deadline of a cross-region transfer. A drain limit's end counts
+    /// from its block's time, so it could have passed already while that time is paused.
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
-        requests.iter().any(|request| {
-            matches!(request, Request::Transfer(it)
-                if time.is_undecidable(it) && it.credit_account.region() == self.region)
+        let is_paused = time.time_ms == 0 && !time.undecidable_deadlines_ms.is_empty();
+        requests.iter().any(|request| match request {
+            Request::Transfer(it) => {
+                time.is_undecidable(it) && it.credit_account.region() == self.region
+            }
+            Request::Administer(it) => {
+                is_paused && matches!(it.action, AdminAction::LimitDrain { duration_ms: 1.., .. })
+            }
+            _ => false,
         })
     }
 

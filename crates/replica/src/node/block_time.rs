@@ -19,8 +19,8 @@ const SAMPLING_TIMEOUT_US: u64 = 1_000_000;
 #[derive(Default)]
 pub(super) struct ClockState {
     next_request_us: u64,
-    /// When a round first found no majority of the voters sampled.
-    unsampled_since_us: Option<u64>,
+    /// When a round first found no majority of the voters in agreement.
+    paused_since_us: Option<u64>,
     /// Since when, under any leader, the other regions could have confirmed the clocks.
     first_confirmation_start_us: Option<u64>,
     /// Since when, under the current leader, the other regions could have confirmed the clocks.
@@ -33,7 +33,9 @@ pub(super) struct ClockState {
 
 impl Node {
     pub(super) fn poll_clock(&mut self, now: Now, ports: &impl Ports) {
-        if now.monotonic_us < self.clock.next_request_us {
+        if now.monotonic_us < self.clock.next_request_us
+            && !self.context.clock.lock().may_have_been_suspended(now)
+        {
             return;
         }
         let membership = self.context.get_membership();
@@ -44,10 +46,12 @@ impl Node {
         self.poll_confirmation(now);
         let mut clock = self.context.clock.lock();
         let request = clock.start_round(voters.clone(), has_version_1_voter, peer_count, now);
-        let is_sampled = clock.estimate_time(now).skew_ms.is_some();
-        let is_complete = is_sampled && clock.has_reference();
+        let status = clock.estimate_time(now);
+        self.clock.paused_since_us.take_if(|_| status.source != TimeSource::None);
+        let is_awaited = (self.clock.paused_since_us)
+            .is_some_and(|since_us| now.monotonic_us < since_us + SAMPLING_TIMEOUT_US);
+        let is_complete = status.skew_ms.is_some() && clock.has_reference() && !is_awaited;
         drop(clock);
-        self.clock.unsampled_since_us.take_if(|_| is_sampled);
         self.clock.next_request_us =
             now.monotonic_us + if is_complete { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
         let own_replica = self.context.replica();
@@ -85,12 +89,16 @@ impl Node {
     /// are on their way.
     pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
         let is_waiting = self.poll_confirmation(now);
-        let mut status = self.context.clock.lock().estimate_time(now);
-        let restart_time_ms = self.choose_restart_time_ms(status.unix_ms, now);
+        let clock = self.context.clock.lock();
+        let (mut status, has_reference) = (clock.estimate_time(now), clock.has_reference());
+        drop(clock);
+        let is_paused = status.source == TimeSource::None;
+        self.clock.paused_since_us.take_if(|_| !is_paused);
+        let restart_time_ms = self.choose_restart_time_ms(status.wall_clock_ms, now);
         let is_delayed = is_waiting && restart_time_ms.is_none();
         self.context.is_waiting_for_time.store(is_delayed, Ordering::Relaxed);
         let can_order = match status.source {
-            TimeSource::None => status.skew_ms.is_some() || self.has_sampling_timed_out(now),
+            TimeSource::None => self.has_sampling_timed_out(now),
             TimeSource::Minority => true,
             TimeSource::Majority | TimeSource::OtherRegions if is_waiting => {
                 let earliest_ms = restart_time_ms?;
@@ -100,10 +108,11 @@ impl Node {
             TimeSource::Majority | TimeSource::OtherRegions => true,
         };
         let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
-        let unix_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
+        let unix_ms =
+            if is_paused { 0 } else { status.bounds.map_or(status.unix_ms, |it| it.earliest_ms) };
         // A reset to a time in the past would reopen statements that closed correctly.
         let is_behind = is_waiting
-            || unix_ms < status.unix_ms
+            || unix_ms < if has_reference { status.unix_ms } else { status.wall_clock_ms }
             || status.region_skew_ms.is_some_and(|it| it < -(CLOCK_TOLERANCE_MS as i64));
         let epoch = match is_behind {
             true => executed.epoch,
@@ -128,7 +137,7 @@ impl Node {
     }
 
     fn has_sampling_timed_out(&mut self, now: Now) -> bool {
-        let since_us = *self.clock.unsampled_since_us.get_or_insert(now.monotonic_us);
+        let since_us = *self.clock.paused_since_us.get_or_insert(now.monotonic_us);
         now.monotonic_us >= since_us + SAMPLING_TIMEOUT_US
     }
 
@@ -203,9 +212,9 @@ impl Node {
 /// Returns the deadlines that a block at the Unix time `ledger_ms` could judge wrongly.
 fn find_undecidable_deadlines(status: &ClockStatus, ledger_ms: u64) -> Range<u64> {
     let earliest_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
-    let has_majority = !matches!(status.source, TimeSource::Minority | TimeSource::None);
-    let is_ledger_ahead =
-        has_majority && earliest_ms > 0 && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
+    let is_ledger_ahead = status.source != TimeSource::Minority
+        && earliest_ms > 0
+        && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
     let start_ms = if is_ledger_ahead { earliest_ms } else { ledger_ms };
     start_ms..status.bounds.map_or(0, |it| it.latest_ms).max(ledger_ms)
 }

@@ -67,9 +67,12 @@ impl<P: Ports> Service<P> {
         let clock = self.context.clock.lock().estimate_time(self.ports.now());
         let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
         let lag_ms = clock.region_skew_ms.unwrap_or(0).min(0).unsigned_abs();
-        let now_ms = clock.unix_ms + lag_ms;
-        let has_majority = matches!(clock.source, TimeSource::Majority | TimeSource::OtherRegions);
-        if !has_majority || end_ms <= now_ms || ledger_ms <= now_ms + MAX_ESTIMATE_LAG_MS {
+        let earliest_ms = clock.bounds.map(|it| it.earliest_ms).filter(|&it| it > 0);
+        let now_ms = earliest_ms.unwrap_or(clock.unix_ms) + lag_ms;
+        if clock.source == TimeSource::Minority
+            || end_ms <= now_ms
+            || ledger_ms <= now_ms + MAX_ESTIMATE_LAG_MS
+        {
             Ok(true)
         } else if clock.bounds.is_some_and(|it| end_ms <= it.latest_ms) {
             let cause =

@@ -163,7 +163,7 @@ impl<P: Ports> Service<P> {
                     if std::mem::replace(&mut is_lookup_current, true) {
                         return Err(ServiceError::Unavailable(
                             "the region's time is paused or unconfirmed, so it cannot tell whether \
-                             a transfer's deadline has passed"
+                             a transfer's deadline or a drain limit's end has passed"
                                 .to_owned(),
                         ));
                     }

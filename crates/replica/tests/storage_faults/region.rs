@@ -251,6 +251,11 @@ impl Region {
         find_leader(self).unwrap()
     }
 
+    /// Lets time pass while no replica runs.
+    pub fn pause_for(&mut self, duration_ms: u64) {
+        self.now_us.set(self.now_us.get() + 1000 * duration_ms);
+    }
+
     pub fn run_for(&mut self, duration_ms: u64) {
         (0..duration_ms * 1000 / STEP_US).for_each(|_| self.run_step());
     }

@@ -169,6 +169,31 @@ async fn deadline_that_passes_while_time_is_paused_settles_nothing() {
     }
 }
 
+#[tokio::test]
+async fn paused_ledger_time_in_the_future_expires_no_deadline_and_closes_no_statement() {
+    let cluster = SteppedCluster::start(&["sg"], 3).await;
+    let (replicas, end) = (cluster.topology.list_replicas(), Timestamp::now() + HOUR);
+    for offset_seconds in [STEP_SECONDS, 0] {
+        cluster.kill_replicas(&replicas).await;
+        cluster.set_region_offset("sg", offset_seconds);
+        cluster.restart_replicas(&replicas).await;
+        wait_until("the period is closed only by clocks that are ahead", async || {
+            let is_closed = cluster.read_statement("sg:1:2", Some(end)).await.summary.is_closed;
+            is_closed == (offset_seconds > 0)
+        })
+        .await;
+    }
+    cluster.set_clock_offset(&replicas[0], -60);
+    cluster.set_clock_offset(&replicas[1], 60);
+    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::None).await;
+    let request = build_transfer_with_deadline("sg:1:1", "sg:1:2", HOUR);
+    cluster.check_undecided(&replicas[2], &request).await;
+    let query = StatementQuery { to: Some(end), ..StatementQuery::default() };
+    let client = cluster.pin_client("bank-1", &replicas[2]).with_timeout(REFUSAL_TIMEOUT);
+    let statement = client.get_account_statement(&"sg:1:2".into(), &query).await;
+    assert!(!statement.is_ok_and(|it| it.summary.is_closed));
+}
+
 /// Returns the closed camt.053 of one period before and after a reset. The ledger has one region, so
 /// nothing contradicts the clock with which it restarts.
 async fn fetch_statements_around_reset() -> [String; 2] {

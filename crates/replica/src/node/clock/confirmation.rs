@@ -83,7 +83,9 @@ impl RegionClock {
                 Some(bounds)
             }
             (None, None) if self.is_contradicted(now) => {
-                Some(find_bounds(unix_ms, self.read_last_regions(now)))
+                let bounds = find_bounds(unix_ms, self.read_last_regions(now));
+                unix_ms = bounds.earliest_ms;
+                Some(bounds)
             }
             (None, None) => Some(TimeBounds::UNKNOWN),
         };
@@ -92,14 +94,14 @@ impl RegionClock {
 
     /// Returns the bounds of the time while no majority of the voters' `readings` agrees.
     pub(super) fn find_paused_bounds(&self, readings: &mut [Reading], now: Now) -> TimeBounds {
-        let median_ms = find_median(readings, self.get_majority()).map(|it| it.latest_ms);
-        let latest_ms = match self.read_reference(now) {
-            Some(reference) => median_ms.max(Some(reference.latest_ms)),
-            None => median_ms.and(readings.iter().map(|it| it.latest_ms).max()),
+        let median = find_median(readings, self.get_majority());
+        let range = match self.read_reference(now) {
+            Some(reference) => Some(median.map_or(reference, |it| it.extend_to(reference))),
+            None => median.and(readings.iter().copied().reduce(Reading::extend_to)),
         };
-        latest_ms.map_or(TimeBounds::UNKNOWN, |latest_ms| TimeBounds {
-            earliest_ms: 0,
-            latest_ms: latest_ms.saturating_add(CLOCK_TOLERANCE_MS),
+        range.map_or(TimeBounds::UNKNOWN, |it| TimeBounds {
+            earliest_ms: it.earliest_ms,
+            latest_ms: it.latest_ms.saturating_add(CLOCK_TOLERANCE_MS),
         })
     }
 
@@ -185,8 +187,13 @@ impl RegionClock {
             .filter(|sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
             .chain(&self.reference);
         let mut readings: Vec<_> = samples.map(|it| it.get_reading(monotonic_ms)).collect();
-        let majority = readings.len() / 2 + 1;
-        let median = find_median(&mut readings, majority)?;
+        let count = readings.len();
+        let lower = find_median(&mut readings, count / 2 + 1)?;
+        // The clocks decide a tie, in which the lower reference may have missed a suspension.
+        let median = (find_median(&mut readings, count.div_ceil(2)))
+            .filter(|upper| !upper.is_near(lower))
+            .filter(|upper| self.read_agreed_median(now).is_some_and(|it| it.is_near(*upper)))
+            .unwrap_or(lower);
         // The own one has no network delay, which would accumulate with every exchange.
         let own = self.reference.map(|it| it.get_reading(monotonic_ms));
         Some(own.filter(|it| it.is_near(median)).unwrap_or(median))

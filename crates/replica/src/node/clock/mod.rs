@@ -21,9 +21,9 @@ use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
 pub(crate) use self::record::TimeRecordWriter;
 use self::record::{RESTORED_SAMPLE_KEY, TimeRecord};
 pub(crate) use self::region_sampler::RegionSampler;
-use self::rounds::Rounds;
+use self::rounds::{Round, Rounds};
 use self::sample::{Reading, Sample, find_median, has_agreement};
-use self::step_filter::StepFilter;
+use self::step_filter::{StepFilter, extrapolate};
 
 pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 /// Replaces [`SAMPLE_INTERVAL_US`] while samples are missing.
@@ -32,6 +32,8 @@ pub(crate) const RETRY_INTERVAL_US: u64 = 100_000;
 pub(crate) const CONFIRMATION_TIMEOUT_US: u64 = 5_000_000;
 /// A region's sample outlasts a change of leader at both ends, and a short outage.
 const MAX_REGION_AGE_MS: u64 = 60_000;
+/// A region's sample of this age confirms no time.
+const EXPIRED_AGE_MS: u64 = MAX_REGION_AGE_MS + 1;
 /// The replica's own clock is used while it is this close to the median, which is less precise.
 const MAX_OWN_SKEW_MS: u64 = 100;
 
@@ -64,6 +66,8 @@ pub struct ReferenceReply {
     reply: ClockReply,
     reference: Reading,
     is_witnessed: bool,
+    /// The sender's lower bound of the time, as in its record.
+    witnessed_ms: u64,
 }
 
 /// See [`ClockMessage::Reply`].
@@ -73,6 +77,7 @@ pub struct ClockReply {
     /// A replica's wall clock, or the median of a region's voters.
     reading: Reading,
     /// A replica's samples of other regions, with their ages. A new leader thus has them at once.
+    /// From release 0.3 on, a region's reply has that region's own sample.
     regions: Vec<(RegionId, Reading, u64)>,
 }
 
@@ -102,6 +107,10 @@ pub(crate) struct RegionClock {
     step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
     own_clock: StepFilter,
+    /// When the last round started.
+    last_round_start: Now,
+    /// The monotonic time before which a request may have preceded a suspension of the machine.
+    resumed_at_ms: u64,
 }
 
 impl RegionClock {
@@ -124,6 +133,8 @@ impl RegionClock {
             step: None,
             regions: BTreeMap::new(),
             own_clock: StepFilter::new(now),
+            last_round_start: now,
+            resumed_at_ms: 0,
         }
     }
 
@@ -138,18 +149,34 @@ impl RegionClock {
         (self.voters, self.has_version_1_voter) = (voters, has_version_1_voter);
         self.peer_count = peer_count;
         self.own_clock.observe(now);
+        if self.may_have_been_suspended(now) {
+            self.rounds = Rounds::default();
+            self.voter_references.clear();
+            self.regions.values_mut().for_each(|it| it.add_age(EXPIRED_AGE_MS));
+            self.resumed_at_ms = now.monotonic_ms();
+        }
+        self.last_round_start = now;
         self.rounds.start_round(self.replica, now);
         self.update_reference(now);
         ClockMessage::Request(now.monotonic_ms())
     }
 
+    /// Returns whether the wall clock has gained on the monotonic one since the last round. The monotonic
+    /// clock does not count a suspension, so every sample may then be behind by that much.
+    pub fn may_have_been_suspended(&self, now: Now) -> bool {
+        now.unix_ms > extrapolate(self.last_round_start, now) + CLOCK_TOLERANCE_MS
+    }
+
     /// Adds this replica's reference to `reply`, or else its newest record.
     pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
-        let is_witnessed = self.is_witnessed;
+        let (is_witnessed, witnessed_ms) = (self.is_witnessed, self.read_witnessed_ms(now));
         match (self.reference.map(|it| it.get_reading(now.monotonic_ms())), self.newest_record) {
-            (Some(reference), _) => {
-                ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed })
-            }
+            (Some(reference), _) => ClockMessage::ReferenceReply(ReferenceReply {
+                reply,
+                reference,
+                is_witnessed,
+                witnessed_ms,
+            }),
             (None, Some(record)) => {
                 let prediction = self.read_prediction(self.replica, now);
                 ClockMessage::RecordReply(Box::new(RecordReply { reply, record, prediction }))
@@ -161,24 +188,37 @@ impl RegionClock {
     /// Answers another replica of the region.
     pub fn create_replica_reply(&self, requested_at_ms: u64, now: Now) -> ClockReply {
         let monotonic_ms = now.monotonic_ms();
+        let added_age_ms = if self.may_have_been_suspended(now) { EXPIRED_AGE_MS } else { 0 };
         let regions = self.list_last_region_samples(now).map(|(&region, sample)| {
-            (region, sample.get_reading(monotonic_ms), sample.get_age_ms(monotonic_ms))
+            let age_ms = sample.get_age_ms(monotonic_ms).saturating_add(added_age_ms);
+            (region, sample.get_reading(monotonic_ms), age_ms)
         });
         let reading = Reading::from_exact(now.unix_ms);
         ClockReply { requested_at_ms, reading, regions: regions.collect() }
     }
 
-    /// Answers another region, if this region's voters agree.
-    pub fn create_region_reply(&self, requested_at_ms: u64, now: Now) -> Option<ClockReply> {
+    /// Answers another region, if the voters of `own_region` agree.
+    pub fn create_region_reply(
+        &self,
+        own_region: RegionId,
+        requested_at_ms: u64,
+        now: Now,
+    ) -> Option<ClockReply> {
         let reading = self.read_agreed_median(now)?;
-        Some(ClockReply { requested_at_ms, reading, regions: Vec::new() })
+        let age_ms = self.select_round(now).age_ms;
+        Some(ClockReply { requested_at_ms, reading, regions: vec![(own_region, reading, age_ms)] })
     }
 
     pub fn handle_replica_reply(&mut self, from: u8, message: ClockMessage, now: Now) {
         let (ClockReply { requested_at_ms, reading, regions }, reference) = match message {
             ClockMessage::Request(_) => return,
             ClockMessage::Reply(reply) => (reply, None),
-            ClockMessage::ReferenceReply(ReferenceReply { reply, reference, is_witnessed }) => {
+            ClockMessage::ReferenceReply(message) => {
+                let ReferenceReply { reply, reference, is_witnessed, witnessed_ms } = message;
+                // A later one is from before a correction that the sender has missed.
+                if !Reading::from_exact(witnessed_ms).is_ahead_of(reference) {
+                    self.set_witnessed_ms(witnessed_ms.max(self.read_witnessed_ms(now)), now);
+                }
                 (reply, Some((reference, is_witnessed)))
             }
             ClockMessage::RecordReply(message) => {
@@ -205,7 +245,11 @@ impl RegionClock {
     }
 
     pub fn handle_region_reply(&mut self, from: RegionId, reply: ClockReply, now: Now) {
-        record_sample(&mut self.regions, from, (reply.reading, 0), reply.requested_at_ms, now);
+        if reply.requested_at_ms < self.resumed_at_ms {
+            return;
+        }
+        let age_ms = reply.regions.first().map_or(0, |&(_, _, age_ms)| age_ms);
+        record_sample(&mut self.regions, from, (reply.reading, age_ms), reply.requested_at_ms, now);
         self.update_reference(now);
     }
 
@@ -274,7 +318,7 @@ impl RegionClock {
     /// Returns the median of the sampled voters, with the replica's own clock free of recent steps.
     fn estimate_without_majority(&self, now: Now) -> u64 {
         let own_ms = self.own_clock.get_unix_ms(now);
-        let replies = self.rounds.read_voters(&self.voters, now).into_iter();
+        let replies = self.select_round(now).readings.into_iter();
         let mut readings: Vec<_> = replies
             .map(|(voter, it)| if voter == self.replica { Reading::from_exact(own_ms) } else { it })
             .collect();
@@ -289,7 +333,14 @@ impl RegionClock {
     }
 
     fn read_voters(&self, now: Now) -> Vec<Reading> {
-        self.rounds.read_voters(&self.voters, now).into_iter().map(|(_, it)| it).collect()
+        self.select_round(now).readings.into_iter().map(|(_, it)| it).collect()
+    }
+
+    fn select_round(&self, now: Now) -> Round {
+        match self.may_have_been_suspended(now) {
+            true => Round::default(),
+            false => self.rounds.select_round(&self.voters, now),
+        }
     }
 
     fn read_regions(&self, now: Now) -> Vec<Reading> {
@@ -298,7 +349,7 @@ impl RegionClock {
     }
 
     fn list_region_samples(&self, now: Now) -> impl Iterator<Item = (&RegionId, &Sample)> {
-        let samples = self.regions.iter();
+        let samples = self.regions.iter().filter(move |_| !self.may_have_been_suspended(now));
         samples
             .filter(move |(_, sample)| sample.get_age_ms(now.monotonic_ms()) <= MAX_REGION_AGE_MS)
     }

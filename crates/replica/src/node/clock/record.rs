@@ -11,7 +11,7 @@ use zledger_storage::Disk;
 use zledger_types::{Now, RegionId, TimeBounds};
 
 use super::sample::{Reading, Sample, find_median, has_agreement};
-use super::{MAX_REGION_AGE_MS, RegionClock};
+use super::{EXPIRED_AGE_MS, RegionClock};
 use crate::Ports;
 use crate::context::Context;
 use crate::hint_file::{load_hint, replace_hint};
@@ -112,9 +112,20 @@ impl RegionClock {
     }
 
     fn set_newest_record(&mut self, record: TimeRecord, now: Now) {
-        let witnessed = Reading::from_exact(record.witnessed_ms);
-        self.witnessed_time = Some(Sample::new(witnessed, 0, 0, now.monotonic_ms()));
+        // Only a time that another region has had corrects an earlier one of that kind.
+        let known_ms = if record.is_witnessed { 0 } else { self.read_witnessed_ms(now) };
+        self.set_witnessed_ms(record.witnessed_ms.max(known_ms), now);
         self.newest_record = Some(record);
+    }
+
+    /// Returns the Unix time of `witnessed_time`, or 0.
+    pub(super) fn read_witnessed_ms(&self, now: Now) -> u64 {
+        self.witnessed_time.map_or(0, |it| it.get_reading(now.monotonic_ms()).earliest_ms)
+    }
+
+    pub(super) fn set_witnessed_ms(&mut self, unix_ms: u64, now: Now) {
+        self.witnessed_time =
+            Some(Sample::new(Reading::from_exact(unix_ms), 0, 0, now.monotonic_ms()));
     }
 
     /// Compares the clocks with the voters' records, and with the last block's Unix time `ledger_ms`.
@@ -139,7 +150,7 @@ impl RegionClock {
         let contradiction = (newest.and_then(|it| it.advance_contradiction(median)))
             .or(later.is_ahead_of(median).then_some(later));
         if let Some(time) = contradiction {
-            let sample = Sample::new(time, MAX_REGION_AGE_MS + 1, 0, now.monotonic_ms());
+            let sample = Sample::new(time, EXPIRED_AGE_MS, 0, now.monotonic_ms());
             self.regions.entry(RESTORED_SAMPLE_KEY).or_insert(sample);
             self.update_reference(now);
         }
@@ -182,9 +193,8 @@ impl RegionClock {
         // The delay of a slow sample must not be stored as a contradiction.
         let median_ms = time.clamp_to(median).earliest_ms;
         let is_witnessed = self.is_witnessed;
-        let witnessed = self.witnessed_time.map(|it| it.get_reading(now.monotonic_ms()));
         let witnessed_ms =
-            is_witnessed.then_some(time).or(witnessed).map_or(0, |it| it.earliest_ms);
+            if is_witnessed { time.earliest_ms } else { self.read_witnessed_ms(now) };
         // A replica that is replaying its log has not reached the height of its last record yet.
         let height = height.max(self.newest_record.map_or(0, |it| it.height));
         Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height })

@@ -12,6 +12,14 @@ use super::sample::{Reading, Sample, has_agreement};
 /// A round outlasts a few lost replies.
 pub(super) const MAX_VOTER_AGE_MS: u64 = 5000;
 
+/// The voters' replies to one request.
+#[derive(Default)]
+pub(super) struct Round {
+    pub readings: Vec<(u8, Reading)>,
+    /// The time since the request.
+    pub age_ms: u64,
+}
+
 /// Each replica's sample, by the monotonic time of the request.
 #[derive(Default)]
 pub(super) struct Rounds(BTreeMap<u64, BTreeMap<u8, Sample>>);
@@ -39,18 +47,22 @@ impl Rounds {
         true
     }
 
-    /// Returns the readings of the newest round in which a majority of `voters` agrees, or else
-    /// those of the round with the most replies.
-    pub fn read_voters(&self, voters: &[u8], now: Now) -> Vec<(u8, Reading)> {
-        let (monotonic_ms, mut largest) = (now.monotonic_ms(), Vec::new());
-        for (_, round) in self.0.range(monotonic_ms.saturating_sub(MAX_VOTER_AGE_MS)..).rev() {
-            let read_voter = |it: &u8| Some((*it, round.get(it)?.get_reading(monotonic_ms)));
-            let replies: Vec<_> = voters.iter().filter_map(read_voter).collect();
-            let readings: Vec<_> = replies.iter().map(|&(_, reading)| reading).collect();
+    /// Returns the newest round in which a majority of `voters` agrees, or else the one with the most
+    /// replies.
+    pub fn select_round(&self, voters: &[u8], now: Now) -> Round {
+        let (monotonic_ms, mut largest) = (now.monotonic_ms(), Round::default());
+        let current = self.0.range(monotonic_ms.saturating_sub(MAX_VOTER_AGE_MS)..);
+        for (&requested_at_ms, samples) in current.rev() {
+            let read_voter = |it: &u8| Some((*it, samples.get(it)?.get_reading(monotonic_ms)));
+            let round = Round {
+                readings: voters.iter().filter_map(read_voter).collect(),
+                age_ms: monotonic_ms.saturating_sub(requested_at_ms),
+            };
+            let readings: Vec<_> = round.readings.iter().map(|&(_, reading)| reading).collect();
             if has_agreement(&readings, voters.len() / 2 + 1) {
-                return replies;
-            } else if replies.len() > largest.len() {
-                largest = replies;
+                return round;
+            } else if readings.len() > largest.readings.len() {
+                largest = round;
             }
         }
         largest

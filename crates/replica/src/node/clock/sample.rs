@@ -78,6 +78,10 @@ impl Sample {
         }
     }
 
+    pub fn add_age(&mut self, age_ms: u64) {
+        self.initial_age_ms = self.initial_age_ms.saturating_add(age_ms);
+    }
+
     pub fn get_age_ms(&self, monotonic_ms: u64) -> u64 {
         self.initial_age_ms.saturating_add(monotonic_ms.saturating_sub(self.received_at_ms))
     }

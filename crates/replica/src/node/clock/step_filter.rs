@@ -38,7 +38,8 @@ impl StepFilter {
     }
 }
 
-fn extrapolate(earlier: Now, now: Now) -> u64 {
+/// Returns the Unix time at `now` if the wall clock has not stepped since `earlier`.
+pub(super) fn extrapolate(earlier: Now, now: Now) -> u64 {
     earlier.unix_ms + now.monotonic_ms().saturating_sub(earlier.monotonic_ms())
 }
 

@@ -13,6 +13,12 @@ fn create_now(elapsed_ms: u64, offset_ms: i64) -> Now {
     Now { monotonic_us: elapsed_ms * 1000, unix_ms }
 }
 
+/// Returns what the clocks of `clock` show, if its wall clock has not stepped since its last round.
+fn read_own_clocks(clock: &RegionClock, elapsed_ms: u64) -> Now {
+    let now = create_now(elapsed_ms, 0);
+    Now { unix_ms: extrapolate(clock.last_round_start, now), ..now }
+}
+
 /// Returns replica 0 of a ledger of three regions.
 fn create_clock(voter_count: u8) -> RegionClock {
     RegionClock::new(3, 0, (0..voter_count).collect(), create_now(0, 0))
@@ -30,7 +36,11 @@ fn create_confirmed_clock(voter_count: u8) -> RegionClock {
 /// Delivers the reply of `replica` to the request of `requested_at_ms`, which it creates at `now`.
 fn send_reply(clock: &mut RegionClock, replica: u8, requested_at_ms: u64, now: Now, delay_ms: u64) {
     let reply = ClockMessage::Reply(create_clock(1).create_replica_reply(requested_at_ms, now));
-    clock.handle_replica_reply(replica, reply, create_now(now.monotonic_ms() + delay_ms, 0));
+    clock.handle_replica_reply(
+        replica,
+        reply,
+        read_own_clocks(clock, now.monotonic_ms() + delay_ms),
+    );
 }
 
 /// Samples replicas 0 and up, whose clocks have `offsets_ms`, over an instant network.
@@ -47,11 +57,15 @@ fn sample_regions(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) 
     for (region, &offset_ms) in (1..).zip(offsets_ms) {
         let mut other = create_clock(1);
         sample_voters(&mut other, elapsed_ms, &[offset_ms]);
-        let reply = other.create_region_reply(elapsed_ms, create_now(elapsed_ms + 100, offset_ms));
+        let reply = other.create_region_reply(
+            RegionId(region),
+            elapsed_ms,
+            create_now(elapsed_ms + 100, offset_ms),
+        );
         clock.handle_region_reply(
             RegionId(region),
             reply.unwrap(),
-            create_now(elapsed_ms + 200, 0),
+            read_own_clocks(clock, elapsed_ms + 200),
         );
     }
 }
@@ -59,7 +73,8 @@ fn sample_regions(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) 
 /// Returns how far each bound is ahead of the true time.
 fn measure_bounds(clock: &RegionClock, elapsed_ms: u64) -> Option<[i64; 2]> {
     let now = create_now(elapsed_ms, 0);
-    let TimeBounds { earliest_ms, latest_ms } = clock.estimate_time(now).bounds?;
+    let TimeBounds { earliest_ms, latest_ms } =
+        clock.estimate_time(read_own_clocks(clock, elapsed_ms)).bounds?;
     Some([earliest_ms, latest_ms].map(|it| it as i64 - now.unix_ms as i64))
 }
 
@@ -84,7 +99,7 @@ fn disagreement_and_old_samples_leave_no_source() {
     let mut clock = create_clock(7);
     sample_voters(&mut clock, 0, &[0, 0, 0, HOUR_MS, HOUR_MS, HOUR_MS, -HOUR_MS]);
     assert_eq!(measure_error(&clock, 0, 0).0, TimeSource::None);
-    assert!(clock.create_region_reply(0, create_now(0, 0)).is_none());
+    assert!(clock.create_region_reply(RegionId(0), 0, create_now(0, 0)).is_none());
     sample_voters(&mut clock, 1000, &[0, 0, 0, 900]);
     assert_eq!(measure_error(&clock, 1000, 0), (TimeSource::Majority, 0));
     assert_eq!(measure_error(&clock, 1001 + MAX_VOTER_AGE_MS, 0).0, TimeSource::None);
@@ -92,11 +107,12 @@ fn disagreement_and_old_samples_leave_no_source() {
 
 #[test]
 fn slow_reply_is_no_skew_and_supports_no_later_time() {
-    let mut clock = create_clock(3);
-    sample_voters(&mut clock, 0, &[0]);
-    (1..3).for_each(|replica| send_reply(&mut clock, replica, 0, create_now(0, 0), 3000));
-    assert_eq!(clock.estimate_time(create_now(3000, 0)).skew_ms, Some(0));
     for own_offset_ms in [0, HOUR_MS] {
+        let mut clock = create_clock(3);
+        sample_voters(&mut clock, 0, &[own_offset_ms]);
+        (1..3).for_each(|replica| send_reply(&mut clock, replica, 0, create_now(0, 0), 3000));
+        let skew_ms = clock.estimate_time(create_now(3000, own_offset_ms)).skew_ms;
+        assert_eq!(skew_ms, Some(own_offset_ms));
         assert_eq!(measure_error(&clock, 3000, own_offset_ms), (TimeSource::Majority, -3000));
     }
 }
@@ -145,12 +161,13 @@ fn follower_gets_the_samples_of_other_regions_with_their_age() {
     sample_voters(&mut follower, 30_000, &[HOUR_MS]);
     follower.handle_replica_reply(
         1,
-        ClockMessage::Reply(leader.create_replica_reply(30_000, now)),
+        ClockMessage::Reply(leader.create_replica_reply(30_000, read_own_clocks(&leader, 30_000))),
         now,
     );
+    // The other regions' rounds were 100 ms old when they answered.
     for (elapsed_ms, source) in [
-        (MAX_REGION_AGE_MS, TimeSource::OtherRegions),
-        (MAX_REGION_AGE_MS + 1, TimeSource::Majority),
+        (MAX_REGION_AGE_MS - 100, TimeSource::OtherRegions),
+        (MAX_REGION_AGE_MS - 99, TimeSource::Majority),
     ] {
         sample_voters(&mut follower, elapsed_ms, &[HOUR_MS]);
         assert_eq!(measure_error(&follower, elapsed_ms, HOUR_MS), (source, -100));
@@ -171,9 +188,13 @@ fn wrong_minority_makes_no_deadline_undecidable() {
 fn successive_minorities_are_no_majority() {
     let mut clock = create_clock(7);
     sample_voters(&mut clock, 0, &[0, HOUR_MS, HOUR_MS, HOUR_MS, 0, 0, 0]);
-    assert_eq!(measure_error(&clock, 500, HOUR_MS), (TimeSource::Majority, 0));
-    sample_voters(&mut clock, 1000, &[HOUR_MS]);
-    assert_eq!(measure_error(&clock, 1000, HOUR_MS), (TimeSource::Majority, 0));
+    assert_eq!(measure_error(&clock, 500, HOUR_MS).0, TimeSource::None);
+    // The next round's first reply is that of another wrong clock.
+    sample_voters(&mut clock, 1000, &[0]);
+    send_reply(&mut clock, 4, 1000, create_now(1000, HOUR_MS), 0);
+    assert_eq!(measure_error(&clock, 1000, 0), (TimeSource::Majority, 0));
+    sample_voters(&mut clock, 2000, &[HOUR_MS, 0, 0, 0, 0]);
+    assert_eq!(measure_error(&clock, 2000, HOUR_MS), (TimeSource::Majority, 0));
 }
 
 #[test]
@@ -426,4 +447,109 @@ fn drift_that_the_monotonic_clocks_share_is_not_confirmed() {
         sample_voters(&mut clock, 100_500 + 1000 * index, &[0; 3]);
     }
     assert!(measure_bounds(&clock, 140_500).is_some(), "the wrong time is confirmed");
+}
+
+/// Delivers the reply of `other`, at `other_now`, to the last request of `clock`.
+fn relay_reference(clock: &mut RegionClock, from: u8, other: &RegionClock, other_now: Now) {
+    let now = clock.last_round_start;
+    let reply = other.create_replica_reply(now.monotonic_ms(), other_now);
+    clock.handle_replica_reply(from, other.add_reference(reply, other_now), now);
+}
+
+const SUSPENSION_MS: i64 = 20_000;
+
+#[test]
+fn samples_from_before_a_suspension_confirm_no_time() {
+    // The monotonic clocks miss the suspension, so the true time is that of the offset.
+    let mut clock = create_confirmed_clock(3);
+    let check_deadlines = |clock: &RegionClock, now: Now| {
+        let status = clock.estimate_time(now);
+        assert!(status.bounds.is_some(), "{status:?}");
+        let latest_ms = status.bounds.unwrap().latest_ms;
+        assert!(status.source == TimeSource::None || latest_ms >= now.unix_ms, "{status:?}");
+    };
+    check_deadlines(&clock, create_now(500, SUSPENSION_MS));
+    sample_voters(&mut clock, 500, &[SUSPENSION_MS; 3]);
+    check_deadlines(&clock, create_now(500, SUSPENSION_MS));
+    // This reply was sent before the suspension.
+    sample_regions(&mut clock, 400, &[0, 0]);
+    check_deadlines(&clock, create_now(600, SUSPENSION_MS));
+    sample_regions(&mut clock, 1000, &[SUSPENSION_MS]);
+    assert_eq!(measure_error(&clock, 1200, SUSPENSION_MS), (TimeSource::Majority, SUSPENSION_MS));
+    assert_eq!(measure_bounds(&clock, 1200), None);
+}
+
+#[test]
+fn suspended_voter_sets_no_time_back_beside_one_other() {
+    let [mut healthy, mut suspended] = [(); 2].map(|()| create_confirmed_clock(3));
+    suspended.replica = 1;
+    let (now, suspended_now) = (create_now(20_500, 0), create_now(500, SUSPENSION_MS));
+    sample_voters(&mut healthy, 20_500, &[0]);
+    // It answers before it starts a round.
+    relay_reference(&mut healthy, 1, &suspended, suspended_now);
+    sample_voters(&mut suspended, 500, &[SUSPENSION_MS]);
+    relay_reference(&mut suspended, 0, &healthy, now);
+    for status in [healthy.estimate_time(now), suspended.estimate_time(suspended_now)] {
+        assert_eq!((status.unix_ms, status.bounds), (now.unix_ms, None));
+    }
+}
+
+/// A known issue. The region sees the same as after a forward step of its wall clocks.
+#[test]
+#[should_panic(expected = "transfers are booked early")]
+fn suspension_of_a_cut_off_region_moves_no_booking_time() {
+    let mut clock = create_confirmed_clock(3);
+    sample_voters(&mut clock, 500, &[SUSPENSION_MS; 3]);
+    let (_, offset_ms) = measure_error(&clock, 500, SUSPENSION_MS);
+    assert!(offset_ms == SUSPENSION_MS, "transfers are booked early: {offset_ms}");
+}
+
+#[test]
+fn successive_wrong_regions_are_no_majority() {
+    let (mut clock, mut other) = (create_confirmed_clock(3), create_clock(1));
+    // The other region is corrected after this round, and before this region's step.
+    sample_voters(&mut other, 10_000, &[HOUR_MS]);
+    sample_voters(&mut clock, 10_400, &[HOUR_MS; 3]);
+    let reply = other.create_region_reply(RegionId(1), 10_500, create_now(10_600, 0)).unwrap();
+    clock.handle_region_reply(RegionId(1), reply, create_now(10_700, HOUR_MS));
+    assert_eq!(measure_error(&clock, 10_700, HOUR_MS).1, 0);
+}
+
+/// Returns a clock that has rebooted 60 s after a witnessed time, and ignores a region that is behind.
+fn create_clock_beside_refuted_region() -> RegionClock {
+    let record = create_confirmed_clock(3).create_record(200, 1, create_now(200, 0)).unwrap();
+    let mut clock = create_clock(3);
+    clock.restore_record(record, 0, create_now(60_000, 0));
+    sample_voters(&mut clock, 60_000, &[0; 3]);
+    sample_regions(&mut clock, 60_000, &[-HOUR_MS]);
+    clock.accept_clocks(create_now(60_200, 0));
+    assert_eq!(measure_bounds(&clock, 60_200), None);
+    clock
+}
+
+#[test]
+fn voter_without_a_record_learns_the_witnessed_time() {
+    let (other, mut wiped) = (create_clock_beside_refuted_region(), create_clock(3));
+    sample_voters(&mut wiped, 61_000, &[0]);
+    relay_reference(&mut wiped, 1, &other, create_now(61_000, 0));
+    assert_eq!(measure_bounds(&wiped, 61_000), None);
+}
+
+#[test]
+fn newer_record_without_a_witness_keeps_the_witnessed_time() {
+    let (mut clock, mut other) = (create_clock_beside_refuted_region(), create_clock(3));
+    let now = create_now(61_000, 0);
+    sample_voters(&mut other, 61_000, &[0; 3]);
+    other.accept_clocks(now);
+    clock.merge_record(other.create_record(0, 2, now).unwrap(), now);
+    sample_voters(&mut clock, 61_000, &[0; 3]);
+    assert_eq!(measure_bounds(&clock, 61_000), None);
+}
+
+#[test]
+fn contradicted_clocks_report_the_time_of_their_blocks() {
+    let mut clock = create_clock(3);
+    sample_voters(&mut clock, 0, &[HOUR_MS; 3]);
+    sample_regions(&mut clock, 0, &[0]);
+    assert_eq!(measure_error(&clock, 200, HOUR_MS).1, -100);
 }

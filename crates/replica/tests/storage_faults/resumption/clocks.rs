@@ -1,9 +1,12 @@
 //! The time of a region that restarts while the other region is unreachable.
 
+use std::pin::pin;
+use std::task::{Context, Waker};
+
 use zledger_replica::{NodeInput, Ports, decode_block};
 use zledger_types::{
-    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, Position, Reason,
-    RegionId, Request, ServiceError, Status,
+    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, CredentialId, Position,
+    Reason, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Status,
 };
 
 use super::read_log;
@@ -127,6 +130,47 @@ fn transfer_after_a_restart_is_not_booked_before_it_was_sent() {
         assert!(errors.iter().all(|it| it.contains("to confirm its region's time")), "{errors:?}");
         assert_deadlines_decided(&mut region);
     }
+}
+
+#[test]
+fn wrong_minority_moves_no_booking_time_after_a_pause() {
+    let mut region = create_region();
+    let leader = region.wait_for_leader();
+    region.machines[leader].ports.clock_offset_ms.set(STEP_MS);
+    region.run_for(2000);
+    region.pause_for(8000);
+    // The first majority that answers has the wrong clock.
+    let slow_follower = (leader + 1) % 3;
+    region.machines[slow_follower].is_isolated = true;
+    let sent_ms = get_true_time_ms(&region);
+    let request = build_transfer(sent_ms as usize, get_account(0, 2));
+    let service = region.get_service(leader);
+    let write = service.submit(CredentialId::default(), vec![request], ReceiptMode::Shared);
+    let mut write = pin!(write);
+    assert!(write.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    region.run_for(150);
+    region.machines[slow_follower].is_isolated = false;
+    let RequestResult::Recorded { position, .. } =
+        region.run_to_completion(write).unwrap().results[0]
+    else {
+        panic!("the request conflicts with a recorded one");
+    };
+    let log = read_log(&region.machines[leader].disk);
+    let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
+    assert!(time_ms + CLOCK_TOLERANCE_MS >= sent_ms, "sent at {sent_ms}, booked at {time_ms}");
+}
+
+#[test]
+fn drain_limit_is_refused_while_the_time_is_paused() {
+    let mut region = create_region();
+    region.machines[0].ports.clock_offset_ms.set(-STEP_MS);
+    region.machines[1].ports.clock_offset_ms.set(STEP_MS);
+    region.run_for(30_000);
+    let leader = region.wait_for_leader();
+    let action =
+        AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 20_000 };
+    let result = region.submit(leader, build_command(99, action));
+    assert!(format!("{result:?}").contains("paused or unconfirmed"), "{result:?}");
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# Bug 229: samples from before a suspension confirmed a late time
+
+**Found by** an independent test of clocks.
+
+**Symptom.** After a leader, a region or, in an outage, one follower was suspended for 20 s, the region's time was 20 s late for up to
+a minute. Expired deadlines settled.
+
+**Cause.** Samples age by the monotonic clock, which does not count a suspension. Of two references the lower one won.
+
+**Fix.** A replica whose wall clock has gained over 1 s on its monotonic clock drops its voters' samples, expires those of the
+regions, ignores replies to earlier requests, and starts a round at once. The clocks decide a tie between references.
+
+**Tests.** `samples_from_before_a_suspension_confirm_no_time` and `suspended_voter_sets_no_time_back_beside_one_other` fail without the fix.
+The older unit tests now deliver a reply at the replica's own offset, since another one is a step.
+
+**Cost.** A forward step of the leader's clock delays writes by one local round trip.
+
+**Limit.** A suspension of most replicas equals a forward step of their wall clocks: both show only as a gain on the
+monotonic clocks. Until another region answers, deadlines wait, and other transfers are booked early.
+`suspension_of_a_cut_off_region_moves_no_booking_time` is expected to fail.
