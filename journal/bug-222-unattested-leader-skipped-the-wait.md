@@ -11,11 +11,13 @@ looked like any proven ones. The same held after a power cut with a false attest
 restart before the election, and by hearing of a first leader that then failed without replicating its mark.
 
 **Fix.** An attested voter says so before it answers a vote request (protocol version 3). The flag lasts until a
-leader has committed the second entry of its term, and a start sets it again while the attestation is unrecorded.
+leader has committed the second entry of its term. Only then does the marker keep the attested trust, so an earlier
+restart withdraws the attestation. The same test had found that it did not, against the manual.
 The first election after a restore is always marked, whatever the voters' release.
 
-**Tests.** `voter_wait::election_by_attested_voters_is_marked_*` in `crates/consensus/tests/group`, and
-`election_is_marked_as_unproven_if_the_attested_replicas_restart_before_it` in `replica`.
+**Tests.** `voter_wait::election_by_attested_voters_is_marked_*` and
+`restart_withdraws_an_attestation_until_a_leader_has_committed`, in `crates/consensus/tests/group`.
 
 **Cost.** Every election with an attested voter now holds writes until the other regions answer, for at most 10 s,
 and has the other effects of an unproven one. Before, only those that an attested replica won did.
+A replica that restarts between its attestation and the election must be attested again.

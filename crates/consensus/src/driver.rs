@@ -216,9 +216,10 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is proven at once. A false statement can lose committed entries.
+    /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
+    /// false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
-        self.rejoin.mark_proven();
+        self.rejoin.mark_attested();
         self.election.is_attested = true;
     }
 

@@ -184,6 +184,8 @@ pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
     trust: Trust,
+    /// The trust before an attestation that no leader has followed yet. A restart returns to it.
+    unattested_trust: Option<Trust>,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
@@ -200,6 +202,7 @@ impl Rejoin {
             member: config.member,
             incarnation,
             trust,
+            unattested_trust: None,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
             emitted_marker: None,
@@ -231,6 +234,16 @@ impl Rejoin {
         self.entry_index = None;
     }
 
+    pub fn mark_attested(&mut self) {
+        self.unattested_trust.get_or_insert(self.trust);
+        self.mark_proven();
+    }
+
+    /// Lets the trust of an attested disk outlast this incarnation.
+    pub fn confirm_attestation(&mut self) {
+        self.unattested_trust = None;
+    }
+
     /// Takes an unverified disk to be behind, since another has entries that it lacks.
     pub fn mark_behind(&mut self) {
         if self.trust == Trust::Unverified {
@@ -258,7 +271,8 @@ impl Rejoin {
     /// Returns the marker of the given durable state, if it differs from the previous one.
     pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
         let HardState { term, vote, .. } = hard_state;
-        let marker = Marker { version: MARKER_VERSION, trust: self.trust, term, vote, last };
+        let trust = self.unattested_trust.unwrap_or(self.trust);
+        let marker = Marker { version: MARKER_VERSION, trust, term, vote, last };
         (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
     }
 }

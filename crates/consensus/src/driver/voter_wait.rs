@@ -112,9 +112,13 @@ impl<L: LogSource> Consensus<L> {
     /// An attestation counts until a leader has committed the second entry of its term, which is the
     /// mark of an unproven election. One that fails earlier may leave no mark.
     pub(super) fn expire_attestation(&mut self) {
-        if self.election.is_attested && self.get_leader().is_some() {
-            let previous = self.get_position(self.raft.raft_log.committed.saturating_sub(1));
-            self.election.is_attested = previous.term != self.raft.term;
+        let previous_index = self.raft.raft_log.committed.saturating_sub(1);
+        if self.election.is_attested
+            && self.get_leader().is_some()
+            && self.get_position(previous_index).term == self.raft.term
+        {
+            self.election.is_attested = false;
+            self.rejoin.confirm_attestation();
         }
     }
 

@@ -119,15 +119,13 @@ fn member_with_nothing_that_the_backup_lacks_joins_the_restored_ones() {
 #[test]
 fn member_that_is_restored_after_a_repeated_check_joins_the_running_ones() {
     for seed in 0..20 {
-        let disk = create_disk(&[1, SECOND_RESTORE], DiskOrigin::Existing);
+        let disk = create_disk(&[1, FIRST_RESTORE], DiskOrigin::Existing);
         let mut cluster = start_restored_members(&[1, FIRST_RESTORE], disk, seed);
-        // A leader that was not attested skips no terms.
-        for member in RESTORED_MEMBERS {
-            cluster.get_process(member).consensus.attest_disk();
-            cluster.run_ticks(1);
-            cluster.crash_members(&[member]);
-            cluster.start_members(&[member]);
-        }
+        // An election without an attestation skips no terms.
+        cluster.start_members(&[OTHER_MEMBER]);
+        cluster.assert_convergence();
+        cluster.cut_power(&[OTHER_MEMBER]);
+        cluster.replace_disk(OTHER_MEMBER, create_disk(&[1, SECOND_RESTORE], DiskOrigin::Existing));
         cluster.assert_convergence();
         assert!(cluster.get_status(0).term < SECOND_RESTORE);
         cluster.start_members(&[OTHER_MEMBER]);
@@ -229,10 +227,6 @@ fn attested_majority_of_restored_voters_gives_up_a_learner_that_is_gone() {
             if attestation_count == 1 {
                 break;
             }
-            // The marker keeps an attestation across a restart.
-            cluster.assert_leaderless();
-            cluster.crash_members(&[voter]);
-            cluster.start_members(&[voter]);
             cluster.assert_leaderless();
         }
         cluster.assert_convergence();

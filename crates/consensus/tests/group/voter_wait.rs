@@ -206,3 +206,22 @@ fn election_by_attested_voters_is_marked_if_the_first_leader_replicates_nothing(
         assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
     }
 }
+
+#[test]
+fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&[0, 1]);
+    cluster.get_process(0).consensus.attest_disk();
+    cluster.run_ticks(1);
+    cluster.crash_members(&[0]);
+    cluster.start_members(&[0]);
+    cluster.get_process(1).consensus.attest_disk();
+    cluster.assert_leaderless();
+
+    cluster.get_process(0).consensus.attest_disk();
+    cluster.assert_convergence();
+    cluster.crash_members(&[0, 1]);
+    cluster.start_members(&[0, 1]);
+    cluster.assert_convergence();
+}

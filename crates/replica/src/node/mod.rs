@@ -94,16 +94,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(
-        context: Arc<Context>,
-        mut consensus: Consensus<LogReader>,
-        seed: u64,
-    ) -> Self {
-        // The marker keeps the trust of an attested disk, but not its cause.
-        if context.health.get_unrecorded_attestation().is_some() && consensus.get_status().is_proven
-        {
-            consensus.attest_disk();
-        }
+    pub(crate) fn new(context: Arc<Context>, consensus: Consensus<LogReader>, seed: u64) -> Self {
         Self {
             dispatched_height: context.history.get_height(),
             fanout: Fanout::new(context.replica_count()),

@@ -2,7 +2,7 @@
 
 mod clocks;
 
-use zledger_consensus::{LogSource, Resumption};
+use zledger_consensus::LogSource;
 use zledger_storage::{Log, MemoryDisk};
 use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
 
@@ -153,26 +153,4 @@ fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
     region.machines[leader].are_calls_stalled = false;
     region.wait_until("the repair has ended", |region| region.is_ready(leader));
     region.check_history();
-}
-
-#[test]
-fn election_is_marked_as_unproven_if_the_attested_replicas_restart_before_it() {
-    let count_marks = |region: &Region| {
-        let entries = read_log(&region.machines[0].disk);
-        let is_mark = |it: &&_| Resumption::from_entry(it) == Some(Resumption::Unconfirmed);
-        entries.iter().filter(is_mark).count()
-    };
-    let mut region = Region::create(3, 4);
-    let initial_count = count_marks(&region);
-    region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    for index in 0..2 {
-        region.start(index);
-        attest_disk(&region, index);
-        region.run_for(100);
-        region.kill(index);
-    }
-    (0..2).for_each(|index| region.start(index));
-    region.wait_for_leader();
-    region.run_for(1000);
-    assert_eq!(count_marks(&region), initial_count + 1);
 }
