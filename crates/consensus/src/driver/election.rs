@@ -24,6 +24,7 @@ const DRAIN_TICKS: u32 = 2;
 
 /// An election that rests on an attestation skips a random number of terms. If it repeated a
 /// term that only a silent voter remembers, different entries would pass as equal on its return.
+/// So does the first one after a restore, which can be repeated with the same entry.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
@@ -131,6 +132,9 @@ impl<L: LogSource> Consensus<L> {
         if self.is_only_voter() {
             if self.evaluate_pre_vote(&[]).is_none() {
                 return;
+            }
+            if self.ends_with_restore() {
+                self.skip_terms();
             }
             self.run_raft(|raft| raft.become_candidate());
             if !self.rejoin.is_proven() || self.election.is_attested {
@@ -257,9 +261,8 @@ impl<L: LogSource> Consensus<L> {
     /// Follows a successful pre-vote with the vote.
     fn start_vote(&mut self, quorum: PreVoteQuorum) {
         let grants = std::mem::take(&mut self.election.grants);
-        if quorum == PreVoteQuorum::Attested {
-            let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
-            self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
+        if quorum == PreVoteQuorum::Attested || self.ends_with_restore() {
+            self.skip_terms();
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         match quorum {
@@ -269,6 +272,11 @@ impl<L: LogSource> Consensus<L> {
             PreVoteQuorum::AllVoters => self.record_electorate(&grants),
             PreVoteQuorum::Attested => self.record_electorate(&[]),
         }
+    }
+
+    fn skip_terms(&mut self) {
+        let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
+        self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
     }
 
     fn is_term_durable(&self) -> bool {

@@ -121,13 +121,13 @@ fn member_that_is_restored_after_a_repeated_check_joins_the_running_ones() {
     for seed in 0..20 {
         let disk = create_disk(&[1, FIRST_RESTORE], DiskOrigin::Existing);
         let mut cluster = start_restored_members(&[1, FIRST_RESTORE], disk, seed);
-        // An election without an attestation skips no terms.
         cluster.start_members(&[OTHER_MEMBER]);
         cluster.assert_convergence();
         cluster.cut_power(&[OTHER_MEMBER]);
-        cluster.replace_disk(OTHER_MEMBER, create_disk(&[1, SECOND_RESTORE], DiskOrigin::Existing));
+        let late_restore = FIRST_RESTORE + (1 << 30);
+        cluster.replace_disk(OTHER_MEMBER, create_disk(&[1, late_restore], DiskOrigin::Existing));
         cluster.assert_convergence();
-        assert!(cluster.get_status(0).term < SECOND_RESTORE);
+        assert!(cluster.get_status(0).term < late_restore);
         cluster.start_members(&[OTHER_MEMBER]);
         cluster.run_ticks(100);
         cluster.assert_convergence();
@@ -352,5 +352,22 @@ fn members_without_a_quorum_name_the_one_that_a_second_restore_gave_up() {
         assert_eq!(cluster.get_status(1).rejoin_wait, Some(expected));
         (1..3).for_each(|member| cluster.get_process(member).consensus.attest_disk());
         assert_conflict_on_return(cluster);
+    }
+}
+
+#[test]
+fn restores_with_the_same_entry_continue_in_different_terms() {
+    for member_count in [1, 3] {
+        let run_restored_group = |seed| {
+            let mut cluster = Cluster::format(Options { seed, ..Options::new(member_count) });
+            let disk = create_disk(&[1, FIRST_RESTORE], DiskOrigin::Existing);
+            let members = cluster.list_members();
+            members.iter().for_each(|&member| cluster.replace_disk(member, disk.clone()));
+            cluster.start_members(&members);
+            cluster.assert_convergence();
+            cluster.get_status(0).term
+        };
+        let terms: BTreeSet<_> = (0..10).map(run_restored_group).collect();
+        assert_eq!(terms.len(), 10, "{terms:?}");
     }
 }
