@@ -11,8 +11,7 @@ stayed held whenever replica 2 led, with every link up and no alarm.
 
 **Fix.** A set that the chain has not recorded only adds addresses. It retires replicas only if they are a
 majority of an earlier set, as in [bug 69](bug-069-removed-hosts-start-again.md), because those could run
-a second copy of the region. The late host keeps the set until its region next changes its members: it
-cannot tell an accepted loss from one that `backup check` must report.
+a second copy of the region. The late host [drops the set](bug-238-late-host-kept-lost-member-sets.md) once it has rejoined.
 
 **Test.** `members::tests::removal_of_a_minority_retires_it_only_once_it_is_executed` in `server`.
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use zledger_config::{ListingRecord, ServerConfig, load_signing_keys};
 use zledger_replica::is_restored_between;
+use zledger_types::encoding::Format;
 use zledger_types::{Genesis, PublicKey};
 
 use crate::overlay::OverlayDisk;
@@ -119,5 +120,6 @@ fn check_listing(
         last.set.height,
         last.set.members.keys()
     );
+    listing.discarded_sets.extend(lost_sets.iter().map(|it| it.set.compute_hash()));
     Ok(Some(listing))
 }

@@ -21,6 +21,9 @@ pub struct ListingRecord {
     pub is_enforced: bool,
     /// The region's member sets from number 1 on.
     pub member_sets: Vec<Arc<EndorsedMemberSet>>,
+    /// The hashes of the sets whose loss the operator has accepted in a restore of this host.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub discarded_sets: Vec<Hash>,
     /// The listed key's signature of the TLS certificate, which identifies the replica even if the
     /// key is lost.
     pub certificate_signature: Option<ReplicaSignature>,
@@ -38,6 +41,7 @@ impl ListingRecord {
             ledger: genesis.id(),
             is_enforced: Administration::new(genesis).is_listing_enforced(),
             member_sets: Vec::new(),
+            discarded_sets: Vec::new(),
             certificate_signature: None,
             peer_addresses: BTreeMap::new(),
         }))

@@ -62,14 +62,19 @@ impl Authenticator {
         proof.with_signature(record.certificate_signature).encode()
     }
 
-    /// Keeps the member sets of an encoded `proof`. They prove themselves, whoever sent them.
+    /// Keeps the member sets of an encoded `proof`. They prove themselves, whoever sent them. But a
+    /// host that missed a restore still shows the sets that it gave up.
     pub fn add_announced_sets(&self, proof: &[u8]) {
         let Ok(proof) = ReplicaProof::decode(proof) else { return };
         let known = self.get_announced_sets();
         let extended = proof.extend_history(MemberHistory::clone(&known));
         let mut state = self.lock_state();
+        let discarded = &state.record.discarded_sets;
+        let mut new_sets = (extended.get_chain(self.signer.region).iter())
+            .skip(known.get_chain(self.signer.region).len());
+        let has_discarded_set = new_sets.any(|it| discarded.contains(&it.set.compute_hash()));
         // After a concurrent update, the sender's next proof adds them.
-        if extended != *known && Arc::ptr_eq(&state.announced, &known) {
+        if !has_discarded_set && extended != *known && Arc::ptr_eq(&state.announced, &known) {
             state.announced = Arc::new(extended);
         }
     }
@@ -140,6 +145,20 @@ impl Authenticator {
             state.announced = Arc::new(announced);
         }
         state.membership = membership;
+    }
+
+    /// Returns whether the record has sets that `membership` lacks, and is not needed to prove this
+    /// replica's key.
+    pub fn has_dispensable_sets(&self, membership: &Membership) -> bool {
+        let (state, current) = (self.lock_state(), membership.get_current());
+        let listed_key = current.members.get(&self.signer.replica).map(|member| member.key);
+        state.record.member_sets.len() > current.number as usize
+            && state.keys.iter().any(|key| Some(PublicKey::from(key)) == listed_key)
+    }
+
+    /// Removes the recorded sets after those of `membership`.
+    pub fn truncate_sets(&self, membership: &Membership) {
+        self.lock_state().record.member_sets.truncate(membership.get_current().number as usize);
     }
 
     /// Makes what [`Self::apply_state`] added durable. It must precede the erasure of a key.

@@ -22,6 +22,8 @@ use crate::authenticator::Authenticator;
 use crate::ports::ServerPorts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds how long a read delays the next poll.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Advertised addresses, by replica index.
@@ -196,6 +198,9 @@ impl MemberFollower {
     async fn run(self) {
         let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
         loop {
+            if self.drop_lost_sets().await {
+                applied = None;
+            }
             let (state, now) = (self.get_state(), tokio::time::Instant::now());
             let is_current =
                 |applied: &(_, _)| Arc::ptr_eq(&applied.0, &state.0) && applied.1 == state.1;
@@ -219,6 +224,26 @@ impl MemberFollower {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Drops the recorded sets that a restore of the region gave up while this host was down, and
+    /// returns whether there were any. Elections would wait for their voters.
+    async fn drop_lost_sets(&self) -> bool {
+        let has_candidates = |it: &Membership| {
+            self.authenticator.has_dispensable_sets(it) && self.service.is_restored_since(it)
+        };
+        if !has_candidates(&self.service.get_membership()) || self.service.get_leader().is_none() {
+            return false;
+        }
+        // A replica that only lags has those sets after a linearizable read.
+        let read = tokio::time::timeout(READ_TIMEOUT, self.service.read_membership()).await;
+        let Ok(Ok(membership)) = read else { return false };
+        let is_lost = has_candidates(&membership);
+        if is_lost {
+            tracing::warn!("dropped the recorded member sets that the region's restore gave up");
+            self.authenticator.truncate_sets(&membership);
+        }
+        is_lost
     }
 
     /// Returns the executed member sets, and whether the listing is enforced.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
-use zledger_consensus::MemberMask;
+use zledger_consensus::{LogSource, MemberMask, is_restored_between};
 use zledger_types::{
     AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
     Request, RequestResult, ServiceError, Signer, Status,
@@ -39,6 +39,15 @@ impl<P: Ports> Service<P> {
             require_endorsed(&membership)?;
         }
         Ok(membership)
+    }
+
+    /// Returns whether the replica has executed a restore's block after the current set of
+    /// `membership`. A log that cannot be read shows none.
+    pub fn is_restored_since(&self, membership: &Membership) -> bool {
+        let history = &self.context.history;
+        let terms = [membership.get_current().height, history.get_height()]
+            .map(|height| history.log.get_term(height.min(history.log.get_last_index())));
+        matches!(terms, [Ok(earlier), Ok(later)] if is_restored_between(earlier, later))
     }
 
     /// Makes the replica answer no client, because a member set that it lacks has removed it.

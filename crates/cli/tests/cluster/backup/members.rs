@@ -7,7 +7,10 @@ use tokio::net::TcpSocket;
 use zledger_config::{ClusterFile, ListingRecord};
 use zledger_testbed::ReplicaName;
 
-use super::{assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore};
+use super::surviving_disks::attest_disks;
+use super::{
+    assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
+};
 use crate::support::{TestCluster, run_command, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
@@ -126,4 +129,90 @@ async fn backup_whose_keys_are_erased_is_refused() {
     erase_disk(&cluster, &replicas[0]);
     cluster.run_json("backup check backup --accept-rollback").await;
     assert_refusal(&cluster, &format_region_restore(&replicas[0]), "lacks the key").await;
+}
+
+fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
+    let config = cluster.load_config(replica);
+    ListingRecord::load(&config, &config.load_trust_root().unwrap()).unwrap().member_sets.len()
+}
+
+/// Runs `commands`, each with the URL of a spare host, and loses their sets in a restore of replicas
+/// 1 and 2. Replica 0 has recorded them all, and is stopped. Unless `are_records_kept`, the others
+/// have recorded none, as if they had been down.
+async fn lose_member_sets(
+    commands: &[&str],
+    are_records_kept: bool,
+) -> (TestCluster, Vec<ReplicaName>) {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.topology.spare_count = 2)
+            .await;
+    let mut replicas: Vec<_> = (0..5).map(|index| ReplicaName::new("sg", index)).collect();
+    back_up(&cluster).await;
+    for (command, spare) in commands.iter().zip(&replicas[3..]) {
+        let address = cluster.load_config(spare).api_address;
+        cluster.run_json(&format!("admin {command} https://{address}")).await;
+    }
+    let set_count = cluster.run_json("admin members sg").await["number"].as_u64().unwrap();
+    wait_until("the hosts have recorded the changes", async || {
+        count_recorded_sets(&cluster, &replicas[0]) as u64 == set_count
+            && replicas[1..3].iter().all(|it| count_recorded_sets(&cluster, it) > 0)
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    replicas.truncate(3);
+    replicas.iter().for_each(|replica| erase_disk(&cluster, replica));
+    cluster.run_json("backup check backup").await;
+    for replica in &replicas[1..] {
+        if !are_records_kept {
+            let record = format!("replicas/sg-{0}/listing-sg-{0}.json", replica.index);
+            std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
+        }
+        cluster.run_json(&format!("{} --accept-rollback", format_region_restore(replica))).await;
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    attest_disks(&cluster, &replicas[1..]).await;
+    cluster.open_account("sg:1:1", 7).await;
+    cluster.run_json(&format_restore(&replicas[0])).await;
+    (cluster, replicas)
+}
+
+#[tokio::test]
+async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
+    let (cluster, replicas) = lose_member_sets(&["add-replica sg"], true).await;
+    cluster.restart_replicas(&replicas[..1]).await;
+    wait_until("the host has dropped the lost sets", async || {
+        count_recorded_sets(&cluster, &replicas[0]) == 0
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
+}
+
+async fn assert_service_beside_lost_removals(are_records_kept: bool) {
+    let commands = ["replace-replica sg 1", "replace-replica sg 2"];
+    let (cluster, replicas) = lose_member_sets(&commands, are_records_kept).await;
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    wait_until("the host runs", async || cluster.get_replica_status(&replicas[0]).await.is_some())
+        .await;
+    // The others dial it at least four times a second.
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let wait = cluster.get_replica_status(&replicas[1]).await.and_then(|it| it.waiting_for);
+        assert!(!wait.is_some_and(|it| it.contains("removed")), "a lost removal stopped a replica");
+    }
+    assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
+}
+
+#[tokio::test]
+async fn removals_that_a_restore_gave_up_do_not_stop_the_restored_replicas() {
+    assert_service_beside_lost_removals(true).await;
+}
+
+/// A known issue. The replicas cannot be told from removed ones that started from old disks.
+#[tokio::test]
+#[should_panic(expected = "a lost removal stopped a replica")]
+async fn lost_removals_that_the_restored_hosts_never_recorded_do_not_stop_them() {
+    assert_service_beside_lost_removals(false).await;
 }

@@ -78,7 +78,7 @@ async fn host_that_the_restore_left_out_prevents_the_loss_of_its_blocks() {
     assert_complete_restore(&cluster, &replicas).await;
 }
 
-async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]) {
+pub(super) async fn attest_disks(cluster: &TestCluster, replicas: &[ReplicaName]) {
     for replica in replicas {
         wait_until("the replica runs", async || {
             cluster.get_replica_status(replica).await.is_some()

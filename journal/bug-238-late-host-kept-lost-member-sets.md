@@ -1,0 +1,25 @@
+# Bug 238: a host that missed a restore kept the lost member sets
+
+**Found by** an independent test of restores.
+
+**How it showed.** A region was restored to before a change of members while one host was down, which then returned.
+After a lost addition, the next power cut elected no leader: that host waited for a voter that was no member. After
+the lost replacement of a majority, its start alone made the restored replicas stop as removed.
+
+**Cause.** Only `restore --whole-region` dropped sets from the record next to the key. The late host used them in
+elections, and showed them in its handshakes.
+
+**Fix.** A replica drops recorded sets that a linearizable read still lacks, if its log has a restore after the last
+set that it has executed. It keeps them while they list its only key. And `restore --accept-rollback` records the
+hashes of the sets that it gives up, so that its host ignores a handshake that shows one.
+
+**Tests.** In `backup::members`: `host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up` and
+`removals_that_a_restore_gave_up_do_not_stop_the_restored_replicas`.
+
+**Still open.** A host whose lost sets removed a majority refuses those replicas, so it cannot rejoin until its record
+is deleted. Restored hosts that never recorded the sets still stop when it shows them, and other regions can retire
+them. They see what [removed hosts on old disks](bug-069-removed-hosts-start-again.md) would, which must stop: a set
+does not say whether it precedes or follows a restore. `lost_removals_that_the_restored_hosts_never_recorded_do_not_stop_them`
+is expected to fail.
+
+**Cost.** The record has one more field, which earlier releases ignore.
