@@ -18,6 +18,9 @@ pub(crate) struct CandidateKey {
     pub key: PaymentKey,
     /// False if banks reuse the key's id, and a key with `EndToEndId` finds the same payments.
     pub needs_all_records: bool,
+    /// Whether a payment that is dated after the key's newest record is new unless it resembles one
+    /// of the records that were read.
+    pub is_limited_by_date: bool,
 }
 
 /// How a payment is related to a record with another transfer id.
@@ -58,6 +61,9 @@ impl Instruction {
                     ));
                 }
             }
+            if has_transaction_id && !has_uetr {
+                attributes.push((details.get_summary_attribute(amount, currency), true));
+            }
             ids.retain(|id| matches!(id, SharedId::Transaction(_)));
         } else if !has_end_to_end_id {
             ids.extend((has_uetr && !ids.is_empty()).then_some(SharedId::UNKNOWN_TRANSACTION_ID));
@@ -79,6 +85,7 @@ impl Instruction {
         let create_key = |(attribute, needs_all_records): (PaymentAttribute<'_>, _)| CandidateKey {
             key: attribute.compute_key(),
             needs_all_records,
+            is_limited_by_date: matches!(attribute, PaymentAttribute::SummaryWithUetr(..)),
         };
         attributes.into_iter().map(create_key).collect()
     }
@@ -134,6 +141,12 @@ impl Instruction {
         }
         if is_paid(record) && has_same_transaction_id && !has_replaced_id {
             return Resemblance::Duplicate;
+        }
+        // A summary does not show whether it had this `TxId` beside its UETR.
+        let may_have_transaction_id =
+            other.summary.is_some() && other.uetr.is_some() && own.get_own_ids() == [false, true];
+        if is_paid(record) && may_have_transaction_id && self.has_content_of(transfer) {
+            return Resemblance::Ambiguous;
         }
         let resend_origin = other.origin.filter(|origin| {
             let days = self.origin.settlement_day.zip(origin.settlement_day);

@@ -17,6 +17,7 @@ use zledger_types::{
 };
 
 use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
+use crate::schedule::get_latest_day;
 use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
@@ -431,7 +432,12 @@ impl<'a> Resolver<'a> {
             }
             let is_incomplete = records.len() > MAX_CANDIDATE_COUNT
                 || found.len() >= self.key_limits[&candidate.key];
-            if is_incomplete && candidate.needs_all_records {
+            let time_ms =
+                found.first().and_then(|it| self.records.block_times_ms.get(&it.position.height));
+            let is_later = (instruction.origin.settlement_day.zip(time_ms))
+                .is_some_and(|(day, &time_ms)| i64::from(day) > get_latest_day(time_ms));
+            let is_excluded = candidate.is_limited_by_date && is_later;
+            if is_incomplete && candidate.needs_all_records && !is_excluded {
                 ambiguous_id = ambiguous_id.or(found.last().map(|it| it.transfer.id));
             }
         }

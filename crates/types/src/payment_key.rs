@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Amount, BankId, Currency, PaymentDetails, PaymentOrigin, PaymentType, Transfer, TransferId,
-    TransferRecord,
+    Amount, BankId, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType,
+    Transfer, TransferId, TransferRecord,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
@@ -84,6 +84,9 @@ pub enum PaymentAttribute<'a> {
     /// A UETR or a possible `TxId` beside a placeholder in `EndToEndId`, and optionally the
     /// receiving bank.
     OwnIdWithPlaceholder(Option<BankId>),
+    /// The `EndToEndId` of a summary with a UETR, which can have had any `TxId`. See
+    /// [`PaymentDetails::get_summary_attribute`].
+    SummaryWithUetr(&'a str, PaymentType, Amount, Currency),
 }
 
 /// Whether a payment has a UETR, and whether it has a `TxId`.
@@ -132,7 +135,8 @@ pub struct PaymentRecords {
     pub height: u64,
     /// The records of each id that has any, this region's first.
     pub by_id: BTreeMap<TransferId, Vec<TransferRecord>>,
-    /// By height: the Unix time of each block with a record of `by_id` that may lack its date.
+    /// By height: the Unix time of each block with a record of `by_id` that may lack its date, or
+    /// with a summary in `by_key`.
     pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
@@ -216,6 +220,22 @@ impl PaymentDetails {
                 is_received,
             )
         })
+    }
+
+    /// Returns the attribute of the summaries that can be this payment with a UETR. All ids that such
+    /// a summary may lack have one attribute.
+    pub fn get_summary_attribute(
+        &self,
+        amount: Amount,
+        currency: Currency,
+    ) -> PaymentAttribute<'_> {
+        let id = Some(self.end_to_end_id.as_str()).filter(|id| id.len() <= MAX_PAYMENT_ID_LENGTH);
+        PaymentAttribute::SummaryWithUetr(
+            id.unwrap_or_default(),
+            self.payment_type,
+            amount,
+            currency,
+        )
     }
 
     /// Returns whether a settlement date can identify the payment without being recorded.
@@ -309,6 +329,9 @@ impl Transfer {
         if payment.summary.is_some() && payment.uetr.is_some() && !has_end_to_end_id {
             let id = SharedId::UNKNOWN_TRANSACTION_ID;
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
+        }
+        if payment.summary.is_some() && payment.uetr.is_some() && payment.rejection_code.is_none() {
+            attributes.push(payment.get_summary_attribute(amount, currency));
         }
         for id in payment.list_shared_ids() {
             attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));

@@ -74,6 +74,7 @@ impl Chain {
                 }
                 if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
                     found.by_key.entry(key).or_default().push(record.clone());
+                    found.block_times_ms.insert(record.position.height, time_ms);
                 }
             }
         }

@@ -7,7 +7,9 @@ use zledger_iso20022::{Camt053Encoder, convert_payment, resolve_payments};
 use zledger_types::{PaymentRecords, ProtocolVersion, RegionId, Transfer};
 
 use crate::chain::Chain;
-use crate::resends::{create_latest_ledger, format_flagged_message, format_payment};
+use crate::resends::{
+    create_latest_ledger, format_dated_payment, format_flagged_message, format_payment,
+};
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_transaction,
     get_resend_status, parse_instruction, parse_payments,
@@ -377,4 +379,41 @@ fn a_payment_whose_id_release_0_1_has_shortened_is_not_paid_again_under_another_
     let distinct = flagged.replace("0f8f", "2f8f").replace("Erika", "Max");
     let statuses = [resend, distinct].map(|it| chain.submit_message(&create_latest_ledger(), &it));
     assert_eq!(statuses, ["RJCT AM05", "ACSC"]);
+}
+
+/// Pays `E` with a UETR and `TxId` at version 1, and then `later_count` other payments with that
+/// `EndToEndId` and amount. Returns the statuses of the first payment without its UETR, dated
+/// `day` March, and of another one. The originals are dated 1 March, and recorded on 2 March.
+fn resend_summary_without_uetr(id: &str, later_count: usize, day: u8) -> [String; 2] {
+    let mut chain = Chain::default();
+    for index in 0..=later_count {
+        let ids = format!("EndToEndId={id} TxId=T-{index} UETR={index}");
+        let message = format_message(&format_dated_payment(&ids, 1));
+        let message = message.replace("Erika", &format!("Name {index}"));
+        assert_eq!(chain.submit_message(&create_version_1_ledger(), &message), "ACSC");
+    }
+    let time = "2026-03-09T12:00:00Z".parse().unwrap();
+    let ledger = Ledger { time, ..create_latest_ledger() };
+    [("T-0", "Name 0"), ("T-NEW", "Max")].map(|(transaction_id, name)| {
+        let payment = format_dated_payment(&format!("EndToEndId={id} TxId={transaction_id}"), day);
+        chain.submit_message(&ledger, &format_message(&payment).replace("Erika", name))
+    })
+}
+
+#[test]
+fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() {
+    for id in ["E", "NOTPROVIDED", &"\u{20ac}".repeat(15)] {
+        for day in [1, 9] {
+            assert_eq!(resend_summary_without_uetr(id, 0, day), ["PDNG DUPL", "ACSC"], "{id}");
+        }
+        assert_eq!(resend_summary_without_uetr(id, 20, 1)[0], "PDNG DUPL", "{id}");
+        assert_eq!(resend_summary_without_uetr(id, 20, 9)[1], "ACSC", "{id}");
+    }
+}
+
+/// A known issue: a summary's digest covers its UETR, so no key finds it by its content.
+#[test]
+#[should_panic(expected = "a payment is paid twice")]
+fn an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date() {
+    assert_ne!(resend_summary_without_uetr("E", 20, 9)[0], "ACSC", "a payment is paid twice");
 }

@@ -73,10 +73,8 @@ impl HistoryReader<'_> {
             let record = self.create_record(position, &event)?;
             records.by_id.entry(keys[index].id).or_default().extend(record);
             let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
-            if payment.is_some_and(|it| it.may_lack_date())
-                && let Entry::Vacant(entry) = records.block_times_ms.entry(position.height)
-            {
-                entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
+            if payment.is_some_and(|it| it.may_lack_date()) {
+                self.read_block_time(position, &mut records)?;
             }
         }
         let keys = Vec::from_iter(lookup.keys.iter().filter(|it| *it.1 > 0).map(|it| *it.0));
@@ -86,6 +84,10 @@ impl HistoryReader<'_> {
             {
                 let record = self.create_record(position, &event)?;
                 records.by_key.entry(key).or_default().extend(record);
+                let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
+                if payment.is_some_and(|it| it.summary.is_some()) {
+                    self.read_block_time(position, &mut records)?;
+                }
             }
         }
         self.read_listings(bank, &Vec::from_iter(lookup.listed_keys.clone()), &mut records)?;
@@ -98,6 +100,17 @@ impl HistoryReader<'_> {
             }
         }
         Ok(records)
+    }
+
+    fn read_block_time(
+        &mut self,
+        position: Position,
+        records: &mut PaymentRecords,
+    ) -> io::Result<()> {
+        if let Entry::Vacant(entry) = records.block_times_ms.entry(position.height) {
+            entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
+        }
+        Ok(())
     }
 
     /// Fills [`PaymentRecords::listings`]. A hash collision can add a transfer that lacks the key.

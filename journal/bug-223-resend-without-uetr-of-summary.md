@@ -1,0 +1,22 @@
+# Bug 223: a payment of release 0.1 was paid again by a resend without its UETR
+
+**Found by.** An independent test of payments after an upgrade.
+
+**Symptom.** Release 0.1.0 paid a payment with a UETR and a `TxId`. After the upgrade, an unflagged resend
+that kept only the `TxId` was paid again.
+
+**Cause.** Such a resend was searched only by its `TxId`, which a summary of protocol version 1 does not keep.
+
+**Fix.** A summary with a UETR has a key of its `EndToEndId` and amount. An unflagged payment with only a `TxId`
+is `PDNG` `DUPL` if it has the content of a paid one. It is not `AM05`, because it can be the next of a series.
+The existing key of `EndToEndId` was not used, because later records would hide the summaries.
+
+**Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`.
+
+**Cost.** One more index entry for each such summary. A new payment with only a `TxId` needs a UETR if it equals
+one of them, or if more than 8 have its `EndToEndId` and amount and it has no later date.
+
+**Limit.** With more than 9 such summaries, a resend that also has a later date is compared only with the last
+9. No key can find a summary by its content, because the digest covers the transfer id. Reading all of them
+would cost every later payment with a placeholder and a common amount, and refusing would stop those.
+`an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date` is expected to fail.
