@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use uuid::Uuid;
 use zledger_types::{
-    Amount, Currency, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords,
-    PaymentType, ProtocolVersion, RegionId, Transfer, TransferId, TransferRecord,
+    Amount, Currency, MAX_BATCH_SIZE, PaymentAttribute, PaymentKey, PaymentLookup, PaymentOrigin,
+    PaymentRecords, PaymentType, ProtocolVersion, RegionId, Transfer, TransferId, TransferRecord,
 };
 
 use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
@@ -121,7 +121,7 @@ fn compute_key_limits(payments: &[Payment]) -> BTreeMap<PaymentKey, usize> {
     let mut limits = BTreeMap::new();
     for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
         let keys = instruction.list_candidate_keys().into_iter().map(|it| it.key);
-        for key in keys.chain(instruction.get_fingerprint_key()) {
+        for key in keys.chain(instruction.list_sibling_keys()) {
             // Each payment with the key can claim one of its records.
             *limits.entry(key).or_insert(MAX_CANDIDATE_COUNT) += 1;
         }
@@ -505,9 +505,16 @@ impl Instruction {
         self.sibling_ids.as_ref().is_some_and(|ids| ids.len() == MAX_BATCH_SIZE)
     }
 
-    pub(crate) fn get_fingerprint_key(&self) -> Option<PaymentKey> {
-        let attribute = PaymentAttribute::Fingerprint(self.fingerprint);
-        self.sibling_ids.is_some().then(|| attribute.compute_key())
+    /// Without UETR and `TxId`: returns the keys of the records with this `MsgId` and content.
+    pub(crate) fn list_sibling_keys(&self) -> Vec<PaymentKey> {
+        let mut attributes = vec![PaymentAttribute::Fingerprint(self.fingerprint)];
+        // The fingerprint then covers `InstrId`, which a resend may have renumbered.
+        if self.details.get_end_to_end_id().is_none() {
+            let origin = PaymentOrigin { is_flagged: false, ..self.origin };
+            attributes.push(PaymentAttribute::from_origin(origin, false));
+        }
+        attributes.retain(|_| self.sibling_ids.is_some());
+        attributes.into_iter().map(PaymentAttribute::compute_key).collect()
     }
 
     pub(crate) fn has_instruction_id_of(&self, record: &TransferRecord) -> bool {

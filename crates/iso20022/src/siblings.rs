@@ -24,6 +24,8 @@ struct SiblingKey {
 enum Selector {
     Fingerprint(Option<[u8; 8]>),
     InstructionId(String),
+    /// The content digest, which omits `InstrId`.
+    Content([u8; 8]),
     Both(Option<[u8; 8]>, Option<String>),
 }
 
@@ -46,8 +48,15 @@ impl<'a> Siblings<'a> {
             if first_ids.insert(ids[0]) {
                 found.extend(ids.iter().flat_map(|&id| records.get_by_id(id)));
             }
-            if let Some(key) = instruction.get_fingerprint_key().filter(|&key| keys.insert(key)) {
-                found.extend(records.get_by_key(key));
+            let is_sibling = |record: &&TransferRecord| {
+                record.transfer.get_payment().is_some_and(|it| {
+                    !it.has_own_id() && it.end_to_end_id == instruction.end_to_end_id()
+                })
+            };
+            for key in instruction.list_sibling_keys() {
+                if keys.insert((ids[0], key)) {
+                    found.extend(records.get_by_key(key).iter().filter(is_sibling));
+                }
             }
             for record in found {
                 let TransferRecord { transfer, position, .. } = record;
@@ -71,7 +80,8 @@ impl<'a> Siblings<'a> {
             Selector::Both(fingerprint, payment.instruction_id.clone()),
         ];
         let by_id = payment.get_instruction_id().map(|id| Selector::InstructionId(id.to_owned()));
-        for selector in selectors.into_iter().chain(by_id) {
+        let by_content = origin.map(|origin| Selector::Content(origin.content_digest));
+        for selector in selectors.into_iter().chain(by_id).chain(by_content) {
             let (amount, is_paid) = (record.transfer.amount, is_paid(record));
             let key = SiblingKey { first_id, amount, is_paid, selector };
             self.0.entry(key).or_default().push_back(record);
@@ -114,6 +124,7 @@ impl<'a> Siblings<'a> {
     /// a fingerprint, another date or debit account cannot be told from another payment.
     pub fn find_similar(&self, instruction: &Instruction) -> Option<TransferId> {
         let mut selectors = list_selectors(instruction, false);
+        selectors.push(Selector::Content(instruction.origin.content_digest));
         let instruction_id = instruction.details.get_instruction_id();
         selectors.extend(instruction_id.map(|id| Selector::InstructionId(id.to_owned())));
         let lists =

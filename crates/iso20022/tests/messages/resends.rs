@@ -132,6 +132,25 @@ fn an_edited_payment_at_another_index_is_not_paid_again() {
 }
 
 #[test]
+fn a_payment_whose_instruction_id_is_its_position_is_not_paid_again() {
+    let format_item = |index: usize| format_payment(&format!("EndToEndId=NONE InstrId={index}"));
+    for (ledger, invalid_count) in list_ledgers().flat_map(|it| {
+        [1, 500].map(|count| (Ledger { version: it.version, ..Ledger::new() }, count))
+    }) {
+        let (mut chain, mut payments) =
+            (Chain::default(), Vec::from_iter((0..=invalid_count).map(format_item)));
+        payments[..invalid_count].iter_mut().for_each(|it| *it = it.replace("12.50", "0"));
+        chain.submit_message(&ledger, &format_message(&payments));
+        let status = chain.submit_message(&ledger, &format_message(&[format_item(0)]));
+        assert_eq!((&*status, chain.count_settled()), ("PDNG DUPL", 1), "{}", ledger.version);
+        // Beside the paid payment, an equal one is a correction.
+        payments[0] = format_item(0);
+        chain.submit_message(&ledger, &format_message(&payments));
+        assert_eq!(chain.count_settled(), 2, "{}", ledger.version);
+    }
+}
+
+#[test]
 fn a_received_payment_at_another_index_is_not_paid_again() {
     for ledger in list_ledgers() {
         let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
