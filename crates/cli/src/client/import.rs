@@ -6,12 +6,14 @@
 pub mod accounts;
 mod amount;
 mod ascii_windows;
+mod cell_values;
 mod derived_ids;
 mod earlier_debits;
 mod encodings;
 mod label_spellings;
 mod labels;
 mod markers;
+mod misreadings;
 mod receipts;
 mod repertoires;
 mod replacements;

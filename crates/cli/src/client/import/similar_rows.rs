@@ -3,7 +3,7 @@
 //! Saving a file in another encoding or letter case keeps its ASCII letters and digits. Any other
 //! character can become `?`, a few unrelated characters, or ASCII, as `ß` becomes `SS`. One that the
 //! new encoding lacks can become any text. Reading the file in another encoding can change any
-//! character, and keeps its bytes.
+//! character, and keeps the bytes that it can decode. A spreadsheet reformats dates and numbers.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -15,8 +15,10 @@ use zledger_client::api::TransferRequest;
 
 use super::{
     ascii_windows::WindowIndex,
+    cell_values::{CellDate, Field, are_different_dates, normalize_decimal},
     earlier_debits::Debit,
     encodings::list_encoded_forms,
+    misreadings::{Characters, list_recoveries},
     repertoires::{EncodableText, fold_text},
     replacements::{Signature, are_similar, is_latin_or_symbol, list_significant_characters},
 };
@@ -31,9 +33,19 @@ type Payment<'a> = [&'a str; 3];
 #[derive(Hash)]
 enum Key {
     Folded(String),
-    Digits { digits: String, class: ReferenceClass },
+    Digits {
+        digits: String,
+        class: ReferenceClass,
+    },
     NotAscii,
     Encoded(Vec<u8>),
+    /// A character outside ASCII.
+    Character(char),
+    /// A character that [`list_recoveries`] has.
+    Recovered(char),
+    Decimal(String),
+    /// The format and one number of a [`CellDate`].
+    Date(Vec<Field>, u32),
 }
 
 /// Two references of one class other than `Other` are similar only if they fold to the same text.
@@ -69,6 +81,10 @@ pub struct SimilarRows<'a> {
     entries: Vec<(u64, usize)>,
     /// By the index of the row.
     signatures: Vec<Signature>,
+    /// By the index of each row that is not ASCII: its characters, and its recoveries.
+    misreadings: HashMap<usize, (Characters, Vec<Characters>)>,
+    /// Those of every [`Key::Date`].
+    date_formats: BTreeSet<Vec<Field>>,
     /// Sorted by the two hashes.
     encoding_entries: Vec<EncodingEntry>,
     /// By the hash of each payment with many rows: an index of its `encoding_entries`.
@@ -92,6 +108,7 @@ impl<'a> SimilarRows<'a> {
         let (hasher, mut entries) = (RandomState::new(), Vec::new());
         let (mut signatures, mut encoding_entries) =
             (vec![Signature::default(); rows.len()], Vec::new());
+        let (mut misreadings, mut date_formats) = (HashMap::new(), BTreeSet::new());
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
             let digits = list_digits(reference);
@@ -99,9 +116,19 @@ impl<'a> SimilarRows<'a> {
             signatures[index] = Signature::new(reference, distrusts_all_scripts);
             let mut keys =
                 vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
+            keys.extend(normalize_decimal(reference).map(Key::Decimal));
+            if let Some(CellDate { format, numbers }) = CellDate::parse(reference) {
+                keys.extend(numbers.into_iter().map(|number| Key::Date(format.clone(), number)));
+                date_formats.insert(format);
+            }
             if class != ReferenceClass::Ascii {
                 keys.push(Key::NotAscii);
                 keys.extend(list_encoded_forms(reference).into_iter().map(Key::Encoded));
+                let (characters, recoveries) =
+                    (Characters::new(reference), list_recoveries(reference));
+                keys.extend(collect_characters([&characters]).into_iter().map(Key::Character));
+                keys.extend(collect_characters(&recoveries).into_iter().map(Key::Recovered));
+                misreadings.insert(index, (characters, Vec::from_iter(recoveries)));
             }
             entries.extend(keys.into_iter().map(|key| (hasher.hash_one((payment, key)), index)));
             encoding_entries.push(EncodingEntry {
@@ -124,6 +151,8 @@ impl<'a> SimilarRows<'a> {
             hasher,
             entries,
             signatures,
+            misreadings,
+            date_formats,
             encoding_entries,
             window_indexes,
         }
@@ -135,10 +164,43 @@ impl<'a> SimilarRows<'a> {
         let reference = debit.reference.as_deref().unwrap_or("");
         let folded = fold_reference(reference);
         let mut candidates = self.list_candidates(payment, Key::Folded(folded.clone()));
-        (candidates.find(|(_, it)| fold_reference(it) == folded).map(|(index, _)| index))
-            .or_else(|| self.find_replacement(payment, reference))
-            .or_else(|| self.find_same_bytes(payment, reference))
-            .or_else(|| self.find_lossy_save(payment, reference))
+        (candidates
+            .find(|(_, it)| fold_reference(it) == folded && !are_different_dates(it, reference))
+            .map(|(index, _)| index))
+        .or_else(|| self.find_replacement(payment, reference))
+        .or_else(|| self.find_same_bytes(payment, reference))
+        .or_else(|| self.find_lossy_save(payment, reference))
+        .or_else(|| self.find_lossy_misreading(payment, reference))
+        .or_else(|| self.find_cell_value(payment, reference))
+    }
+
+    fn find_cell_value(&self, payment: Payment, reference: &str) -> Option<usize> {
+        let find_decimal = |it| self.list_candidates(payment, Key::Decimal(it)).next();
+        let row = normalize_decimal(reference).and_then(find_decimal).or_else(|| {
+            let date = CellDate::parse(reference)?;
+            let formats = self.date_formats.iter().filter(|&format| *format != date.format);
+            let keys = formats
+                .flat_map(|format| date.numbers.iter().map(|&it| Key::Date(format.clone(), it)));
+            let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
+            candidates
+                .find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.has_same_numbers(&date)))
+        });
+        row.map(|(index, _)| index)
+    }
+
+    fn find_lossy_misreading(&self, payment: Payment, reference: &str) -> Option<usize> {
+        if reference.is_ascii() || self.get_entries(payment, Key::NotAscii).is_empty() {
+            return None;
+        }
+        let (characters, recoveries) = (Characters::new(reference), list_recoveries(reference));
+        let keys = (collect_characters([&characters]).into_iter().map(Key::Recovered))
+            .chain(collect_characters(&recoveries).into_iter().map(Key::Character));
+        keys.flat_map(|key| self.list_candidates(payment, key)).map(|it| it.0).find(|index| {
+            self.misreadings.get(index).is_some_and(|(row_characters, row_recoveries)| {
+                recoveries.iter().any(|it| row_characters.is_original_of(it))
+                    || row_recoveries.iter().any(|it| characters.is_original_of(it))
+            })
+        })
     }
 
     fn find_replacement(&self, payment: Payment, reference: &str) -> Option<usize> {
@@ -239,6 +301,10 @@ fn split_row(row: &TransferRequest) -> (Payment<'_>, &str) {
     ([&row.debit_account, &row.credit_account, &row.amount], row.reference.as_deref().unwrap_or(""))
 }
 
+fn collect_characters<'a>(texts: impl IntoIterator<Item = &'a Characters>) -> BTreeSet<char> {
+    texts.into_iter().flat_map(|text| &text.non_ascii).copied().collect()
+}
+
 fn collect_non_ascii_characters(reference: &str) -> BTreeSet<char> {
     reference.chars().filter(|it| !it.is_ascii()).collect()
 }
@@ -254,7 +320,7 @@ fn list_digits(reference: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use encoding_rs::{WINDOWS_1251, WINDOWS_1252};
+    use encoding_rs::{EUC_KR, GBK, SHIFT_JIS, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
 
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
     use unicode_normalization::UnicodeNormalization;
@@ -475,9 +541,59 @@ mod tests {
     }
 
     #[test]
+    fn reference_is_recognized_after_a_misreading_that_lost_bytes() {
+        let mut pairs = vec![
+            ("給与振込 山田太郎", "邨ｦ荳取険霎ｼ 螻ｱ逕ｰ螟ｪ驛・".to_owned()),
+            ("三月工资 王小明", "涓夋湀宸ヨ祫 鐜嬪皬鏄?".to_owned()),
+            ("Зарплата Иванов", "Р—Р°СЂРїР»Р°С‚Р° Р?РІР°РЅРѕРІ".to_owned()),
+        ];
+        for original in
+            ["給与振込 佐藤花子", "2027年3月 工资 李建国", "급여 김민수 3월", "Зарплата Ильин №5"]
+        {
+            for encoding in [SHIFT_JIS, GBK, EUC_KR, WINDOWS_1253] {
+                let text = encoding.decode_without_bom_handling(original.as_bytes()).0;
+                pairs.extend(["\u{fffd}", "?"].map(|it| (original, text.replace('\u{fffd}', it))));
+            }
+        }
+        pairs.retain(|(original, saved)| !is_found(original, saved) || !is_found(saved, original));
+        assert_eq!(pairs, []);
+    }
+
+    #[test]
+    fn reference_is_recognized_after_a_spreadsheet_has_reformatted_it() {
+        for (original, forms) in [
+            (
+                "2027-03-01",
+                &["3/1/2027", "01.03.27", "1-Mar-27", "2027/3/1", "3/1/2027 0:00", "46447"][..],
+            ),
+            ("2027-03", &["Mar-27", "Mrz 27", "01/03/2027", "2027年3月"]),
+            ("March 2027", &["Mar-27"]),
+            ("1/3", &["03-Jan", "01. Mrz"]),
+            ("4711.10", &["4711.1", "4711,1", "4711.100"]),
+            ("4711.00", &["4711"]),
+        ] {
+            for saved in forms {
+                assert!(
+                    is_found(original, saved) && is_found(saved, original),
+                    "{original} as {saved}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn references_of_other_payments_differ() {
         for (left, right) in [
             ("Müller 4711", "Müller 4712"),
+            ("2027-03-01", "2027-01-03"),
+            ("2027-03-01", "4/1/2027"),
+            ("9/1/2027", "10/1/2027"),
+            ("May 2027", "Sept. 2027"),
+            ("1/12/2027", "11/2/2027"),
+            ("Mar-27", "Apr-27"),
+            ("Rent 2027-03", "Rent 2027-04"),
+            ("46447", "46448"),
+            ("4711.1", "4711.11"),
             ("Miete März", "Miete Mai"),
             ("září", "říjen"),
             ("三月工资", "四月工资"),

@@ -1,0 +1,94 @@
+//! Recognizes a reference that a spreadsheet took for a date or a number, and saved in its own format.
+//!
+//! The order of a date's fields and the names of its months depend on the locale. So two dates match if
+//! their formats differ and one has every number of the other. Dates of one format never match.
+
+/// The day after which a spreadsheet counts a date that it shows as a number.
+const SERIAL_EPOCH: jiff::civil::Date = jiff::civil::date(1899, 12, 30);
+
+/// A field of a date, or the punctuation between two numbers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Field {
+    Word,
+    Year,
+    /// A day, a month, or a year without its century.
+    Number,
+    /// A count of days.
+    Serial,
+    Separator(char),
+}
+
+/// A reference that can be a date.
+pub struct CellDate {
+    pub format: Vec<Field>,
+    /// Years are without their century.
+    pub numbers: Vec<u32>,
+}
+
+impl CellDate {
+    /// Accepts two or three fields, of which one can be a word, or a count of days from 2009 to 2064.
+    pub fn parse(reference: &str) -> Option<Self> {
+        let text = reference.trim();
+        let text = ["00:00:00", "00:00", "0:00"]
+            .iter()
+            .find_map(|it| text.strip_suffix(it))
+            .unwrap_or(text);
+        if let Ok(day_count @ 40_000..=60_000) = text.parse::<i32>() {
+            let date = SERIAL_EPOCH + jiff::Span::new().days(day_count);
+            let numbers = [date.year() % 100, date.month().into(), date.day().into()];
+            return Some(Self {
+                format: vec![Field::Serial],
+                numbers: numbers.map(|it| it as u32).into(),
+            });
+        }
+        let (mut format, mut numbers, mut separator) = (Vec::new(), Vec::new(), None);
+        for part in text.split_inclusive(['-', '/', '.', ',', ' ', '年', '月', '日']) {
+            let field = part.trim_end_matches(['-', '/', '.', ',', ' ', '年', '月', '日']);
+            if field.is_empty() {
+                continue;
+            }
+            if field.chars().all(char::is_alphabetic) && !format.contains(&Field::Word) {
+                format.push(Field::Word);
+                separator = None;
+                continue;
+            }
+            let number: u32 = field.parse().ok()?;
+            format.extend(separator.map(Field::Separator));
+            format.push(match (field.len(), number) {
+                (4, 1900..=2099) => Field::Year,
+                (..=2, _) => Field::Number,
+                _ => return None,
+            });
+            numbers.push(number % 100);
+            separator = part[field.len()..].chars().next();
+        }
+        let field_count = numbers.len() + usize::from(format.contains(&Field::Word));
+        (2..=3).contains(&field_count).then_some(Self { format, numbers })
+    }
+
+    /// Returns whether the numbers of one date are among those of the other.
+    pub fn has_same_numbers(&self, other: &Self) -> bool {
+        let count =
+            |date: &Self, number: u32| date.numbers.iter().filter(|&&it| it == number).count();
+        let is_within = |left: &Self, right: &Self| {
+            left.numbers.iter().all(|&it| count(left, it) <= count(right, it))
+        };
+        is_within(self, other) || is_within(other, self)
+    }
+}
+
+/// Returns whether the references are two dates of one format, as `1/12/2027` and `11/2/2027` are.
+pub fn are_different_dates(left: &str, right: &str) -> bool {
+    let dates = CellDate::parse(left).zip(CellDate::parse(right));
+    dates.is_some_and(|(left, right)| left.format == right.format && left.numbers != right.numbers)
+}
+
+/// Returns the digits of a decimal number without its outer zeros, with a point as the separator.
+pub fn normalize_decimal(reference: &str) -> Option<String> {
+    let text = reference.trim();
+    let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+    let is_number =
+        !whole.is_empty() && whole.chars().chain(fraction.chars()).all(|it| it.is_ascii_digit());
+    is_number
+        .then(|| format!("{}.{}", whole.trim_start_matches('0'), fraction.trim_end_matches('0')))
+}
