@@ -54,5 +54,5 @@ profile. And the work runs as jobs of 8 `EndToEndId`, on the bank's two threads,
 `queries::a_payment_is_not_denied_after_an_incomplete_search` again requires all 8,192 indexes for `AG09`, not 256.
 
 **Cost.** Two more index entries for each such record. A payment or query without UETR and `TxId` costs
-8,192 hashes or lookups if the bank has such records with its `EndToEndId`, and a pass over their index
-entries. A query about received payments still has a budget, of 8 million lookups, and beyond it is `NARR` instead of `AG09`.
+8,192 hashes or lookups if the bank has such records with its `EndToEndId`.
+ A query about received payments still has a budget, of 8 million lookups, and beyond it is `NARR` instead of `AG09`.

@@ -16,6 +16,7 @@
 mod access;
 mod activity;
 mod admission;
+mod attempt_locks;
 mod backend;
 mod cancellation;
 mod connections;

@@ -116,6 +116,11 @@ impl Instruction {
         &self.details.end_to_end_id
     }
 
+    /// Returns whether the payment has a UETR or a `TxId`.
+    pub fn has_own_id(&self) -> bool {
+        self.details.has_own_id()
+    }
+
     /// Returns whether the payment has or gets a record, so that a transfer is submitted for it.
     pub fn is_recorded(&self) -> bool {
         !matches!(self.resolution, Resolution::Conflict | Resolution::Unrecorded(_))

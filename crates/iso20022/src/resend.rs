@@ -22,8 +22,8 @@ use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
-/// The number of a message's sequences whose ids are all part of its precondition after a scan.
-const MAX_GUARDED_SCAN_COUNT: usize = 4;
+/// With at most this many sequences, a message's precondition has all ids of the scanned ones.
+const MAX_GUARDED_SEQUENCE_COUNT: usize = 4;
 
 /// What becomes of a payment.
 #[derive(Debug)]
@@ -81,7 +81,11 @@ pub fn create_search(payments: &[Payment]) -> Search {
 
 /// Adds the `results` of [`create_search`] to what [`create_lookup`] returns. Returns whether that
 /// has changed.
-pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool {
+pub fn extend_lookup(
+    payments: &mut [Payment],
+    results: &SearchResults,
+    version: ProtocolVersion,
+) -> bool {
     let (mut groups, mut indexes) = (Vec::<Vec<&mut Instruction>>::new(), HashMap::new());
     for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
         let Some(ids) = &instruction.sibling_ids else { continue };
@@ -89,15 +93,14 @@ pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool 
         groups.resize_with(indexes.len(), Vec::new);
         groups[index].push(instruction);
     }
-    let mut guarded_count = groups.extract_if(.., |group| group[0].has_all_sibling_ids()).count();
+    // From version 3, the region adds no record to the key of an `EndToEndId`.
+    let guards_ids = version < ProtocolVersion::V3 && groups.len() <= MAX_GUARDED_SEQUENCE_COUNT;
     let mut has_changed = false;
     for group in groups {
         let sequence = group[0].get_id_sequence().expect("each group has sibling ids");
         let Some(result) = results.0.get(&sequence) else { continue };
         let known_ids = group[0].sibling_ids.as_deref().unwrap_or_default();
-        let is_guarded = result.scan_depth.is_some() && guarded_count < MAX_GUARDED_SCAN_COUNT;
-        let ids: Arc<[_]> = if is_guarded {
-            guarded_count += 1;
+        let ids: Arc<[_]> = if guards_ids && result.scan_depth.is_some() {
             sequence.list_ids().collect()
         } else {
             let known_set = HashSet::<_>::from_iter(known_ids);

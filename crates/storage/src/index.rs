@@ -224,12 +224,18 @@ impl Index {
 
     /// Calls `on_match` with the position in `keys` and the value of each match, in no particular
     /// order. Sees every insert that returned before the call.
-    pub fn lookup_batch(
+    pub fn lookup_batch(&self, keys: &[u64], on_match: impl FnMut(usize, u64)) -> io::Result<()> {
+        self.lookup_batch_with_limit(keys, usize::MAX, on_match)
+    }
+
+    /// Like [`Self::lookup_batch`], but reads and reports only `limit` arbitrary values of a key.
+    pub fn lookup_batch_with_limit(
         &self,
         keys: &[u64],
+        limit: usize,
         mut on_match: impl FnMut(usize, u64),
     ) -> io::Result<()> {
-        self.shared.version.load().lookup_keys(keys, &mut on_match)
+        self.shared.version.load().lookup_keys(keys, limit, &mut on_match)
     }
 
     /// Declares that all entries up to `height` were inserted. The durable height reaches it once

@@ -121,16 +121,20 @@ impl HistoryReader<'_> {
         records: &mut PaymentRecords,
     ) -> io::Result<()> {
         let (mut counts, mut candidates) = (vec![0; keys.len()], Vec::new());
-        self.visit_candidates(bank, keys, |position, key_index| {
-            counts[key_index] += 1;
-            if counts[key_index] <= MAX_LISTING_LENGTH {
-                candidates.push((position, key_index));
-            }
-        })?;
+        let hashes = self.hash_keys(bank, keys);
+        self.history.index.lookup_batch_with_limit(
+            &hashes,
+            MAX_LISTING_LENGTH + 1,
+            |key_index, packed| {
+                counts[key_index] += 1;
+                candidates.push((unpack_position(packed), key_index));
+            },
+        )?;
         let create_listing =
             |&count: &usize| (1..=MAX_LISTING_LENGTH).contains(&count).then(Vec::new);
         let mut listings = Vec::from_iter(counts.iter().map(create_listing));
-        candidates.retain(|&(_, key_index)| listings[key_index].is_some());
+        candidates
+            .retain(|&(it, key_index)| it.height <= self.height() && listings[key_index].is_some());
         candidates.sort_unstable();
         // Verifying a full block takes about as long as the lookups that replace one listing.
         let block_count =
@@ -179,28 +183,16 @@ impl HistoryReader<'_> {
         keys: &[PaymentKey],
     ) -> io::Result<Vec<(Position, PaymentKey)>> {
         let mut candidates = Vec::new();
-        self.visit_candidates(bank, keys, |position, index| {
-            candidates.push((position, keys[index]))
+        self.history.index.lookup_batch(&self.hash_keys(bank, keys), |key_index, packed| {
+            candidates.push((unpack_position(packed), keys[key_index]));
         })?;
+        candidates.retain(|(position, _)| position.height <= self.height());
         candidates.sort_unstable_by_key(|&candidate| Reverse(candidate));
         Ok(candidates)
     }
 
-    /// Calls `on_match` with each position that has the hash of one of `keys`, and that key's index.
-    fn visit_candidates(
-        &self,
-        bank: BankId,
-        keys: &[PaymentKey],
-        mut on_match: impl FnMut(Position, usize),
-    ) -> io::Result<()> {
-        let hashes: Vec<_> =
-            keys.iter().map(|&it| self.history.hash_payment_key(bank, it)).collect();
-        self.history.index.lookup_batch(&hashes, |key_index, packed| {
-            let position = unpack_position(packed);
-            if position.height <= self.height() {
-                on_match(position, key_index);
-            }
-        })
+    fn hash_keys(&self, bank: BankId, keys: &[PaymentKey]) -> Vec<u64> {
+        keys.iter().map(|&key| self.history.hash_payment_key(bank, key)).collect()
     }
 
     fn read_candidate(

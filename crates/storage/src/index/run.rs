@@ -89,21 +89,21 @@ impl Run {
         Ok(page)
     }
 
-    /// Reports the values of `key`, which is in no data page before `first_data_page`.
+    /// Reports the values of `key`, which is in no data page before `first_data_page`, while
+    /// `on_value` returns true.
     pub fn lookup_key(
         &self,
         key: u64,
         first_data_page: u64,
-        mut on_value: impl FnMut(u64),
+        mut on_value: impl FnMut(u64) -> bool,
     ) -> io::Result<()> {
         let mut bytes = [0; PAGE_SIZE];
         for page_index in self.get_data_start() + first_data_page..self.descriptor.page_count {
             self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
             for (stored_key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(key) {
-                if stored_key > key {
+                if stored_key > key || !on_value(value) {
                     return Ok(());
                 }
-                on_value(value);
             }
         }
         Ok(())

@@ -31,10 +31,18 @@ impl Version {
     pub fn lookup_keys(
         &self,
         keys: &[u64],
+        limit: usize,
         on_match: &mut impl FnMut(usize, u64),
     ) -> io::Result<()> {
         for (key_index, &key) in keys.iter().enumerate() {
-            let mut on_value = |value| on_match(key_index, value);
+            let mut count = 0;
+            let mut on_value = |value| {
+                count += 1;
+                if count <= limit {
+                    on_match(key_index, value);
+                }
+                count < limit
+            };
             for memtable in &self.memtables {
                 memtable.lookup_key(key, &mut on_value);
             }

@@ -99,6 +99,21 @@ fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
 }
 
 #[test]
+fn lookup_with_a_limit_reports_that_many_values_of_each_key() {
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    let insert_pairs = |height: u64| index.insert(height, &[(1, height), (1, height << 32)]);
+    (1..=1000).for_each(insert_pairs);
+    flush_index(&index, 1000);
+    (1001..=1010).for_each(insert_pairs);
+    index.insert(1011, &[(2, 0)]);
+    for (limit, expected_counts) in [(1, [1, 1, 0]), (513, [513, 1, 0]), (5000, [2020, 1, 0])] {
+        let mut counts = [0; 3];
+        index.lookup_batch_with_limit(&[1, 2, 3], limit, |it, _| counts[it] += 1).unwrap();
+        assert_eq!(counts, expected_counts);
+    }
+}
+
+#[test]
 fn merges_bound_the_run_count_and_keep_all_entries() {
     let disk = create_filled_index(1500);
     assert!(disk.list().unwrap().len() <= 15);

@@ -1,5 +1,8 @@
 //! ISO 20022 payments on a ledger of protocol version 1, and after its activation of version 2.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use zledger_client::api::{Reason, TransferRequest, Uuid};
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
@@ -183,4 +186,24 @@ async fn corrected_payroll_does_not_pay_the_version_2_payment_at_its_last_index_
             assert_eq!(paid_count as usize, expected_count, "{name} {message_id}");
         }
     }
+}
+
+#[tokio::test]
+async fn concurrent_messages_with_recurring_end_to_end_ids_settle_before_version_3() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    let accounts = ["sg:1:74", "sg:2:74"];
+    cluster.open_account(accounts[0], 10_000).await;
+    cluster.open_account(accounts[1], 0).await;
+    let payments = Vec::from_iter(
+        (0..6).map(|it| format_payment_without_ids(accounts, &format!("C-{it}"), 1)),
+    );
+    let payments = Vec::from_iter(payments.iter().map(String::as_str));
+    let bank =
+        cluster.get_client("bank-1").with_retries(false).with_timeout(Duration::from_secs(300));
+    let messages =
+        (0..48).map(|index| send_message(&bank, format_group(&format!("M-{index}"), &payments)));
+    for statuses in join_all(messages).await {
+        assert_eq!(statuses.unwrap(), ["ACSC"; 6]);
+    }
+    assert_eq!(cluster.get_balances(accounts[1]).await.0, 6 * 48);
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use futures_util::future::OptionFuture;
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     Instruction, Payment, Route, Router, RoutingContext, create_lookup, create_search,
@@ -9,8 +10,8 @@ use zledger_iso20022::{
 };
 use zledger_types::{
     Acknowledgement, BankId, ClockStatus, CredentialId, MAX_BATCH_SIZE, PaymentKey, PaymentRecords,
-    Precondition, Principal, Receipt, RegionSettings, Request, RequestResult, ServiceError,
-    TimeBounds, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+    Precondition, Principal, ProtocolVersion, Receipt, RegionSettings, Request, RequestResult,
+    ServiceError, TimeBounds, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
 use super::{Answer, search::search_sent_records};
@@ -33,6 +34,10 @@ pub(super) async fn settle_payments<B: Backend>(
     let (routes, (records, receipts)) = loop {
         let (precondition, routes, transfers);
         let settings = service.backend.read_settings().await?;
+        let can_contend = settings.administration.protocol_version < ProtocolVersion::V3
+            && list_instructions(&payments).any(|it| !it.has_own_id());
+        let start_attempt = || service.attempt_locks.start_attempt(bank, attempt_count > 0);
+        let _guard = OptionFuture::from(can_contend.then(start_attempt)).await;
         (payments, precondition) = find_resends(service, bank, &settings, payments).await?;
         let routed = route_payments(service, bank, settings, payments).await?;
         (payments, routes, transfers) = create_transfers(service, routed).await?;
@@ -75,7 +80,7 @@ async fn find_resends<B: Backend>(
     if !results.is_empty() {
         // A payment can get every transfer id of its `MsgId`.
         item_count = MAX_BATCH_SIZE;
-        let extend = move || Ok((extend_lookup(&mut payments, &results), payments));
+        let extend = move || Ok((extend_lookup(&mut payments, &results, version), payments));
         let has_changed;
         (has_changed, payments) = service.run_job(item_count, extend).await?;
         if has_changed {
