@@ -219,6 +219,12 @@ fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
                  <OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
     assert_eq!(answer_query(query, &[]), "PDNG AG09");
     assert_eq!(answer_query(query, &[transfer]), "PDNG NARR");
+    let query = query.replace("<OrgnlEndToEndId>NOTPROVIDED", "<OrgnlEndToEndId>E-1");
+    assert_eq!(answer_query(&query, &[]), "PDNG AG09");
+    assert_eq!(
+        answer_query(&query, &[crate::versions::create_placeholder_transfer()]),
+        "PDNG NARR"
+    );
 }
 
 /// A known issue: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.
