@@ -135,7 +135,8 @@ fn leader_elected_during_a_replay_stays_at_the_floor() {
 
 #[test]
 fn rate_does_not_grow_while_something_else_limits_the_replay() {
-    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::new() };
+    // Without a normal latency, the rate would stay at the floor in any case.
+    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
     leader.measure_replay(|_, _| 0);
     assert_eq!(leader.pacer.get_rate(), 50_000);
 }
