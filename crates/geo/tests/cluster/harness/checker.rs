@@ -24,6 +24,16 @@ pub struct Checker {
     /// A region that has retired its keys below a head that it lost.
     pub region_with_retired_head: Option<usize>,
     pub is_divergence_allowed: bool,
+    /// By region, also for an excluded one.
+    chains: Vec<ChainOutcomes>,
+}
+
+/// The credits and refunds on a region's present chain, each with the height of its block.
+#[derive(Clone, Default)]
+struct ChainOutcomes {
+    height: u64,
+    credits: BTreeMap<TransferId, u64>,
+    refunds: BTreeMap<TransferId, u64>,
 }
 
 struct Progress {
@@ -36,6 +46,7 @@ impl Checker {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         Self {
             expected_balances: vec![OPENING_BALANCE; genesis.regions().len()],
+            chains: vec![ChainOutcomes::default(); genesis.regions().len()],
             genesis,
             corridors: BTreeMap::new(),
             transfer_count: 0,
@@ -77,6 +88,7 @@ impl Checker {
     /// Checks the block that `region` executed last.
     pub fn check_block(&mut self, region: &Region, execution: &Execution) {
         let index = execution.header.region.index();
+        self.check_credits_and_refunds(region, execution);
         if self.excluded_regions.contains(&index) {
             return;
         }
@@ -113,6 +125,30 @@ impl Checker {
             assert_eq!((account.available, account.held), (self.expected_balances[index], 0));
             assert!(region.view.peers.iter().all(|peer| peer.alarm.is_none()), "false alarm");
         }
+    }
+
+    /// Requires that no transfer is both credited and refunded on the present chains. It compares
+    /// ids, which a rewrite keeps, unlike sequence numbers.
+    fn check_credits_and_refunds(&mut self, region: &Region, execution: &Execution) {
+        let (index, height) = (execution.header.region.index(), execution.header.height);
+        let chain = &mut self.chains[index];
+        if std::mem::replace(&mut chain.height, height) >= height {
+            chain.credits.retain(|_, &mut it| it < height);
+            chain.refunds.retain(|_, &mut it| it < height);
+        }
+        execution.results.visit_events(region.log.last().unwrap(), |event| {
+            let (heights, id) = match &event {
+                Event::Decision { transfer, refusal: None, .. } => {
+                    (&mut self.chains[index].credits, transfer.id)
+                }
+                Event::Refund { transfer, .. } => (&mut self.chains[index].refunds, transfer.id),
+                _ => return,
+            };
+            heights.insert(id, height);
+            let is_credited = self.chains.iter().any(|it| it.credits.contains_key(&id));
+            let is_refunded = self.chains.iter().any(|it| it.refunds.contains_key(&id));
+            assert!(!(is_credited && is_refunded), "transfer {id} is credited and refunded");
+        });
     }
 
     fn check_event(&mut self, region: usize, event: &Event) {
