@@ -13,7 +13,7 @@ use crate::support::*;
 
 const OPTIONS: LogOptions =
     LogOptions { initial_segment_bytes: 16_384, max_segment_bytes: 65_536, max_open_segments: 2 };
-const PHYSICAL_SECTOR_SIZE: usize = 4096;
+pub const PHYSICAL_SECTOR_SIZE: usize = 4096;
 
 /// What the log has acknowledged. Each batch has a higher term.
 #[derive(Default)]

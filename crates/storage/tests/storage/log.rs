@@ -11,6 +11,7 @@ use zledger_storage::{
     find_stream_end,
 };
 
+use crate::destroyed_sectors::PHYSICAL_SECTOR_SIZE;
 use crate::support::*;
 
 const OPTIONS: LogOptions =
@@ -82,26 +83,26 @@ fn reopen_and_read(disk: &MemoryDisk) -> io::Result<Model> {
     Ok(Model { hard_state: writer.get_hard_state(), entries: read_all(&reader)? })
 }
 
-/// Asserts that the damage to `name` is reported: as an error that changes nothing, or after the
-/// log's end was restored to `expected`.
+/// Asserts that the damage at `offset` of `name` is reported: as an error that changes nothing, or
+/// after the end of the active segment was restored to `expected`.
 #[track_caller]
-fn assert_damage_reported(disk: &MemoryDisk, name: &str, expected: &Model) {
+fn assert_damage_reported(disk: &MemoryDisk, name: &str, offset: usize, expected: &Model) {
     let damaged_bytes = read_file(disk, name);
-    let opened = Log::open(share_disk(disk), OPTIONS);
-    if opened.is_ok_and(|(it, _)| it.get_restored_damage().is_some_and(|it| it.starts_with(name))) {
+    let is_active = disk.list().unwrap().last().is_some_and(|last| last == name);
+    let result = Log::open(share_disk(disk), OPTIONS).and_then(|(writer, reader)| {
+        let entries = read_all(&reader)?;
+        assert!(Model { hard_state: writer.get_hard_state(), entries } == *expected);
+        // Only the scrub reads the commit records that pad a seal to a physical sector.
+        if !is_active && offset + PHYSICAL_SECTOR_SIZE >= damaged_bytes.len() {
+            let mut cursor = ScrubCursor::default();
+            while reader.verify_next(&mut cursor)?.is_some() {}
+        }
+        Ok(writer.get_restored_damage().is_some_and(|damage| damage.starts_with(name)))
+    });
+    if is_active && matches!(result, Ok(true)) {
         assert!(reopen_and_read(disk).unwrap() == *expected);
     } else {
-        // Only the scrub reads the commit records that pad a seal.
-        let scrub_log = |_| {
-            let (_, reader) = Log::open(share_disk(disk), OPTIONS)?;
-            let mut cursor = ScrubCursor::default();
-            std::iter::from_fn(|| reader.verify_next(&mut cursor).transpose()).sum()
-        };
-        let check_entries = |model: Model| assert!(model == *expected);
-        assert_corruption::<u64>(
-            reopen_and_read(disk).map(check_entries).and_then(scrub_log),
-            name,
-        );
+        assert_corruption(result, name);
         assert!(read_file(disk, name) == damaged_bytes);
     }
 }
@@ -175,7 +176,7 @@ fn flipped_bit_in_any_sector_is_reported() {
         for offset in (0..32).chain((512..length).step_by(97)) {
             let disk = original.deep_copy();
             flip_bit(&disk, &name, offset);
-            assert_damage_reported(&disk, &name, &expected);
+            assert_damage_reported(&disk, &name, offset, &expected);
         }
     }
 }
@@ -193,7 +194,7 @@ fn zeroed_sector_before_the_last_batch_is_reported() {
         for sector in 0..=last_sector {
             let disk = original.deep_copy();
             disk.open(name).unwrap().write_at(sector as u64 * 512, &[0; 512]).unwrap();
-            assert_damage_reported(&disk, name, &expected);
+            assert_damage_reported(&disk, name, sector * 512, &expected);
         }
     }
 }
@@ -212,6 +213,19 @@ fn missing_or_truncated_segment_is_reported() {
         assert_corruption(reopen_and_read(&disk), &name);
         disk.remove(&name).unwrap();
         assert_corruption(reopen_and_read(&disk), &name[..14]);
+    }
+}
+
+#[test]
+fn active_segment_that_is_truncated_inside_its_slots_loses_nothing() {
+    let original = create_filled_log(30);
+    let expected = reopen_and_read(&original.deep_copy()).unwrap();
+    let name = original.list().unwrap().pop().unwrap();
+    let file_length = original.open(&name).unwrap().get_length().unwrap();
+    for length in (OPTIONS.max_segment_bytes..file_length).step_by(512) {
+        let disk = original.deep_copy();
+        disk.open(&name).unwrap().set_length(length).unwrap();
+        assert!(reopen_and_read(&disk).unwrap() == expected, "length {length}");
     }
 }
 
