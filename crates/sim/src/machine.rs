@@ -46,6 +46,8 @@ pub(crate) struct Machine {
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
     pub has_flipped_bit: bool,
     pub has_corrupt_log: bool,
+    /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
+    has_destroyed_sector: bool,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
@@ -69,6 +71,7 @@ impl Machine {
             disk: MemoryDisk::new(),
             disk_fault: None,
             has_flipped_bit: false,
+            has_destroyed_sector: false,
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
@@ -93,6 +96,10 @@ impl Machine {
     pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
         self.disk_fault = fault;
         self.disk.set_fault(fault);
+    }
+
+    pub fn has_damaged_file(&self) -> bool {
+        self.has_flipped_bit || self.has_destroyed_sector
     }
 
     pub fn has_failed_process(&self) -> bool {
@@ -184,7 +191,7 @@ impl World {
         // With one sector of each file, no log loses both a batch and its copy.
         if seed.is_multiple_of(8) && machine.disk.destroy_unsynced_sectors(seed, 1) > 0 {
             self.coverage.count(Counter::DestroyedSector);
-            machine.has_flipped_bit = true;
+            machine.has_destroyed_sector = true;
         }
         machine.disk.crash(seed);
         machine.ports.0.marker.take();
@@ -220,7 +227,7 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
-            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
+            None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterDamage);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),

@@ -211,8 +211,9 @@ impl World {
 
     pub fn check_warnings(&self, address: Address) -> Verdict {
         let machine = &self.machines[address];
-        let is_expected =
-            machine.disk_fault.is_some() || machine.has_flipped_bit || machine.has_failed_process();
+        let is_expected = machine.disk_fault.is_some()
+            || machine.has_damaged_file()
+            || machine.has_failed_process();
         let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
         match logs::take_warnings().into_iter().find(is_distrust) {
             Some(line) if !is_expected => {
