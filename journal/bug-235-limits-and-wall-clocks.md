@@ -11,5 +11,6 @@ the time was paused had no effect.
 is paused, because its end is part of the replicated state.
 
 **Tests.** `replay_with_a_clock_that_is_behind_is_no_burst` and `drain_limit_is_refused_while_the_time_is_paused` fail without the fix.
+The finder's script still exits with 1 for the drain pause, because it does not expect the refusal.
 
 **Cost.** No drain limit can be set while no majority of the clocks agrees.
