@@ -297,6 +297,10 @@ fn lost_member_set_concerns_only_the_receipts_of_its_region() {
         let counts = ["sg:1:1", "fra:1:1", "va:1:1"].map(|it| run.stdout.matches(it).count());
         assert_eq!(counts, [10, 0, 1], "{run:?}");
         assert!(run.stderr.contains("not verified: the receipts of fra"), "{run:?}");
+
+        servers.serve_chains(&execute_rounds(5)[..1]);
+        let run = verify_receipts(&servers, "");
+        run.expect_mixed_findings(&[&format!("fra {kind}"), "sg rollback"]);
     }
 }
 
