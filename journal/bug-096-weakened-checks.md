@@ -45,6 +45,31 @@ wrote the tests marked "added", and nobody else has checked those.
 | The case of a retired key beside an isolated follower expected status 1 | Rightly replaced (42, 44). Its receipt is real and its block was rolled back. On real processes, with and without the isolation, it gives status 3 and valid evidence, and no panic. The three replacements use mock servers |
 | Moved tests, new signatures, clock sampling rounds, upgrades from both releases, skips reported by CI | As strict, or stricter |
 
+## Second review
+
+Another reviewer read the same changes again, and those of each later commit. The rows above stand. "Restored" means
+that the product passes the stricter test, which the reviewer wrote and nobody else has checked.
+
+| Change | Verdict |
+|---|---|
+| The pacer's test of an unused rate ran on a leader without a normal latency | Could not fail, since such a leader stays at the floor. Restored: it now fails without the rule, and passed before |
+| The checker of `geo`'s cluster tests accepts refunds on a stopped channel | Its "refunded a decided hold" was waived whenever an end was rewritten. Added a comparison of credits and refunds by id on the present chains. A source that refunds credited holds fails 8 tests, and failed 5 |
+| Damage to the log may be found by the scrub alone; the active file is no longer cut at its end | Weaker. Restored: only in a sealed segment's last 4 KiB, where the padding is. A read that silently corrects a bit now fails, and passed before. Added the cut inside the slots |
+| The simulator counted a destroyed sector as a flipped bit | Weaker: that ended a region's double rollbacks. Restored: 112 instead of 79 in seeds 7000 to 7499 at `2x5`. Such a machine may still log damage, for the rest of the run |
+| The query for a placeholder payment of 0.1 lost its real `EndToEndId` | Weaker. Restored beside the other case: a lookup that omits the placeholder's id there now fails, and passed before |
+| The test of a lost member set dropped another region's rollback | Weaker. Restored. Dropping that finding fails it, and one other test |
+| Three pacer tests of throughput under noise or after an election are gone, and a replay gets 40 s to converge, not 10 s; a mirror's scan may wait 300 s, not 60 s | Weaker about speed and freshness, and intended (67). A stalled replay defers a scan for only 10 s |
+| A query's date is compared only if it had not begun; more queries are `NARR`; `PDNG DUPL`; 503 for a flagged payment before version 3 | Intended (47, 179, 180, 202). The rest of bug 47 is an expected failure. At version 1 with a history, `a_version_2_payment_is_found_after_any_number_of_unrecorded_ones` expects `NARR` with and without the payment, so only its other five cases test the search |
+| A search was complete at 256 ids, and a corrected payroll was expected to be paid twice | Both were weaker, and are exact again |
+| `region_whose_channels_are_stopped_…` has a downtime of 120 s | Intended: the last block now contradicts the clocks of the original case, which `region_without_peers_…` keeps |
+| Clock tests read the replica's own offset; `successive_minorities_…` has another sequence; the simulator's lower bound in a pause is 0 | As strict. Combining two rounds still fails that test, and the bound was 0 before |
+| Tests of an attestation that outlasts a restart are removed | Intended (222). `restart_withdraws_an_attestation_…` requires the opposite |
+| The simulator delivers `LogEnd` between two machines of the older release | The simulator was wrong in seed 7079 at `2x5` (103), which is now a test. Timeouts are the same |
+| A stopped source refunds undecided holds, in `tampering` and `closure`; the closure's model has a witness | Intended. The endings are exact, and every guard has a counterexample |
+| Go's `may_omit_ending`; the promise checker's refunds; the watcher's pins | Stricter (218) |
+| Tests erase the slots before they damage a log's end; a batch costs two writes | Intended (198). The damaged byte is the same, a sector's checksum |
+| `is_unchecked` hides a given-up member from the group's checker | As strict: only the new tests of bug 219 set it |
+
 ## Expected failures
 
 Each `#[should_panic]` test names the message of its bug. Those on real processes wait for a condition,
