@@ -10,6 +10,9 @@
 Decoding each reference in every encoding was rejected, because decoders differ in how many bytes an error
 consumes. Comparing `--resume` with the rest of the earlier import was too: it finds nothing if every row has changed.
 
+An independent test of this fix was paid again with `03/01/2027` as `3/1/2027`. Dates of one format now match
+if their numbers are equal, and their words are or one abbreviates the other.
+
 **Tests.** `reference_is_recognized_after_a_misreading_that_lost_bytes` and
 `reference_is_recognized_after_a_spreadsheet_has_reformatted_it`.
 

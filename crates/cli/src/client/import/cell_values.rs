@@ -1,8 +1,13 @@
 //! Recognizes a reference that a spreadsheet took for a date or a number, and saved in its own format.
 //!
 //! The order of a date's fields and the names of its months depend on the locale. So two dates match if
-//! their formats differ and one has every number of the other. Dates of one format never match.
+//! their formats differ and one has every number of the other. Dates of one format match only
+//! if they differ in zero padding or in the length of a month's name.
 
+use super::repertoires::fold_text;
+
+/// The longest abbreviation of a month's name.
+const MAX_ABBREVIATION_LENGTH: usize = 4;
 /// The day after which a spreadsheet counts a date that it shows as a number.
 const SERIAL_EPOCH: jiff::civil::Date = jiff::civil::date(1899, 12, 30);
 
@@ -23,6 +28,8 @@ pub struct CellDate {
     pub format: Vec<Field>,
     /// Years are without their century.
     pub numbers: Vec<u32>,
+    /// Folded, and empty if there is none.
+    word: String,
 }
 
 impl CellDate {
@@ -39,9 +46,11 @@ impl CellDate {
             return Some(Self {
                 format: vec![Field::Serial],
                 numbers: numbers.map(|it| it as u32).into(),
+                word: String::new(),
             });
         }
         let (mut format, mut numbers, mut separator) = (Vec::new(), Vec::new(), None);
+        let mut word = String::new();
         for part in text.split_inclusive(['-', '/', '.', ',', ' ', '年', '月', '日']) {
             let field = part.trim_end_matches(['-', '/', '.', ',', ' ', '年', '月', '日']);
             if field.is_empty() {
@@ -49,6 +58,8 @@ impl CellDate {
             }
             if field.chars().all(char::is_alphabetic) && !format.contains(&Field::Word) {
                 format.push(Field::Word);
+                // The only common abbreviation that is no prefix of its name.
+                word = fold_text(field).replace("mrz", "mar");
                 separator = None;
                 continue;
             }
@@ -63,7 +74,22 @@ impl CellDate {
             separator = part[field.len()..].chars().next();
         }
         let field_count = numbers.len() + usize::from(format.contains(&Field::Word));
-        (2..=3).contains(&field_count).then_some(Self { format, numbers })
+        (2..=3).contains(&field_count).then_some(Self { format, numbers, word })
+    }
+
+    /// Returns what two dates of one format share if they are equal.
+    pub fn get_key(&self) -> (Vec<Field>, Vec<u32>, String) {
+        (self.format.clone(), self.numbers.clone(), self.word.chars().take(3).collect())
+    }
+
+    /// Returns whether the words are equal, or one abbreviates the other.
+    pub fn has_same_word(&self, other: &Self) -> bool {
+        let abbreviates = |short: &str, long: &str| {
+            short.chars().count() <= MAX_ABBREVIATION_LENGTH && long.starts_with(short)
+        };
+        self.word == other.word
+            || abbreviates(&self.word, &other.word)
+            || abbreviates(&other.word, &self.word)
     }
 
     /// Returns whether the numbers of one date are among those of the other.

@@ -46,6 +46,8 @@ enum Key {
     Decimal(String),
     /// The format and one number of a [`CellDate`].
     Date(Vec<Field>, u32),
+    /// See [`CellDate::get_key`].
+    WholeDate((Vec<Field>, Vec<u32>, String)),
 }
 
 /// Two references of one class other than `Other` are similar only if they fold to the same text.
@@ -117,9 +119,10 @@ impl<'a> SimilarRows<'a> {
             let mut keys =
                 vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
             keys.extend(normalize_decimal(reference).map(Key::Decimal));
-            if let Some(CellDate { format, numbers }) = CellDate::parse(reference) {
-                keys.extend(numbers.into_iter().map(|number| Key::Date(format.clone(), number)));
-                date_formats.insert(format);
+            if let Some(date) = CellDate::parse(reference) {
+                keys.push(Key::WholeDate(date.get_key()));
+                keys.extend(date.numbers.iter().map(|&it| Key::Date(date.format.clone(), it)));
+                date_formats.insert(date.format);
             }
             if class != ReferenceClass::Ascii {
                 keys.push(Key::NotAscii);
@@ -178,6 +181,12 @@ impl<'a> SimilarRows<'a> {
         let find_decimal = |it| self.list_candidates(payment, Key::Decimal(it)).next();
         let row = normalize_decimal(reference).and_then(find_decimal).or_else(|| {
             let date = CellDate::parse(reference)?;
+            let mut candidates = self.list_candidates(payment, Key::WholeDate(date.get_key()));
+            let equal = candidates
+                .find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.has_same_word(&date)));
+            if equal.is_some() {
+                return equal;
+            }
             let formats = self.date_formats.iter().filter(|&format| *format != date.format);
             let keys = formats
                 .flat_map(|format| date.numbers.iter().map(|&it| Key::Date(format.clone(), it)));
@@ -567,6 +576,10 @@ mod tests {
                 &["3/1/2027", "01.03.27", "1-Mar-27", "2027/3/1", "3/1/2027 0:00", "46447"][..],
             ),
             ("2027-03", &["Mar-27", "Mrz 27", "01/03/2027", "2027年3月"]),
+            ("03/01/2027", &["3/1/2027"]),
+            ("1.3.2027", &["01.03.2027"]),
+            ("1 March 27", &["01-Mar-27"]),
+            ("1. März 27", &["01. Mrz 27"]),
             ("March 2027", &["Mar-27"]),
             ("1/3", &["03-Jan", "01. Mrz"]),
             ("4711.10", &["4711.1", "4711,1", "4711.100"]),
@@ -590,6 +603,8 @@ mod tests {
             ("9/1/2027", "10/1/2027"),
             ("May 2027", "Sept. 2027"),
             ("1/12/2027", "11/2/2027"),
+            ("juin 2027", "juillet 2027"),
+            ("červen 2027", "červenec 2027"),
             ("Mar-27", "Apr-27"),
             ("Rent 2027-03", "Rent 2027-04"),
             ("46447", "46448"),
