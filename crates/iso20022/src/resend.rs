@@ -22,8 +22,8 @@ use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
-/// With at most this many sequences, a message's precondition has all ids of the scanned ones.
-const MAX_GUARDED_SEQUENCE_COUNT: usize = 4;
+/// With at most this many scanned sequences, a message's precondition has all their ids.
+const MAX_GUARDED_SCAN_COUNT: usize = 4;
 
 /// What becomes of a payment.
 #[derive(Debug)]
@@ -81,11 +81,7 @@ pub fn create_search(payments: &[Payment]) -> Search {
 
 /// Adds the `results` of [`create_search`] to what [`create_lookup`] returns. Returns whether that
 /// has changed.
-pub fn extend_lookup(
-    payments: &mut [Payment],
-    results: &SearchResults,
-    version: ProtocolVersion,
-) -> bool {
+pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool {
     let (mut groups, mut indexes) = (Vec::<Vec<&mut Instruction>>::new(), HashMap::new());
     for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
         let Some(ids) = &instruction.sibling_ids else { continue };
@@ -93,8 +89,9 @@ pub fn extend_lookup(
         groups.resize_with(indexes.len(), Vec::new);
         groups[index].push(instruction);
     }
-    // From version 3, the region adds no record to the key of an `EndToEndId`.
-    let guards_ids = version < ProtocolVersion::V3 && groups.len() <= MAX_GUARDED_SEQUENCE_COUNT;
+    let scan_count = results.0.values().filter(|it| it.scan_depth.is_some()).count()
+        + groups.iter().filter(|group| group[0].has_all_sibling_ids()).count();
+    let guards_ids = scan_count <= MAX_GUARDED_SCAN_COUNT;
     let mut has_changed = false;
     for group in groups {
         let sequence = group[0].get_id_sequence().expect("each group has sibling ids");
@@ -114,7 +111,8 @@ pub fn extend_lookup(
 }
 
 /// Omits the payments whose lookup has every id that they can have. Those ids are then guarded
-/// instead of the key of a common `EndToEndId`, for which messages would contend.
+/// instead of the key of a common `EndToEndId`, for which messages would contend, and all of whose
+/// index entries a precondition would read.
 fn list_searched_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction> {
     payments.iter().flat_map(|payment| &payment.instruction).filter(|it| !it.has_all_sibling_ids())
 }

@@ -127,7 +127,7 @@ impl Chain {
     ) -> Option<Vec<TransactionReport>> {
         let mut payments = parse_payments(message).unwrap();
         let results = self.run_search(create_search(&payments), usize::MAX);
-        extend_lookup(&mut payments, &results, ledger.version);
+        extend_lookup(&mut payments, &results);
         let found = self.find_payments(&create_lookup(&payments));
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
         if payments

@@ -162,8 +162,14 @@ impl HistoryReader<'_> {
         if precondition.keys.is_empty() || precondition.height == self.height() {
             return Ok(true);
         }
-        let candidates = self.list_candidates(bank, &precondition.keys)?;
-        Ok(candidates.first().is_none_or(|(position, _)| position.height <= precondition.height))
+        let (heights, mut is_met) = (precondition.height + 1..=self.height(), true);
+        self.history.index.lookup_batch(
+            &self.hash_keys(bank, &precondition.keys),
+            |_, packed| {
+                is_met &= !heights.contains(&unpack_position(packed).height);
+            },
+        )?;
+        Ok(is_met)
     }
 
     /// Returns the record of `event`, if that is a transfer's first.

@@ -80,7 +80,7 @@ async fn find_resends<B: Backend>(
     if !results.is_empty() {
         // A payment can get every transfer id of its `MsgId`.
         item_count = MAX_BATCH_SIZE;
-        let extend = move || Ok((extend_lookup(&mut payments, &results, version), payments));
+        let extend = move || Ok((extend_lookup(&mut payments, &results), payments));
         let has_changed;
         (has_changed, payments) = service.run_job(item_count, extend).await?;
         if has_changed {
