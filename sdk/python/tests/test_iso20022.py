@@ -170,9 +170,12 @@ def test_payment_with_the_last_expiry_time_matches_its_receipt(cluster: LocalClu
 
 
 def test_payment_that_may_be_a_resend_is_reported_as_unpaid(cluster: LocalCluster) -> None:
-    original = build_message(cluster)
+    # The other tests' payments have the example's ids, and would be candidates too.
+    unique_id = rb"\g<1>" + uuid4().hex.encode()
+    original = re.sub(b"(<(?:MsgId|InstrId|EndToEndId)>)[^<]*", unique_id, build_message(cluster))
     resend = re.sub(b"<UETR>[^<]*", f"<UETR>{uuid4()}".encode(), original)
     resend = resend.replace(b"</GrpHdr>", b"<PssblDplct>true</PssblDplct></GrpHdr>")
+    resend = resend.replace(b"<MsgId>", b"<MsgId>R")
     with Client(Config.load(cluster.directory, "bank-1")) as bank:
         assert bank.submit_iso20022("sg", resend).group_status == "ACSC"
         [item] = bank.submit_iso20022("sg", original).transactions
