@@ -32,3 +32,8 @@ a load average of about 80, and none was changed.
 | `large_backlog_drains_without_new_traffic_…` | No WAN session began within the link's 3 s windows for 56 s. The probable cause, not traced, is the WAN threads' low priority on a shared host |
 | `paused_leaders_do_not_stall_a_drain_at_one_megabit` | The drain had ended before the last fault was applied |
 | `change_needs_a_majority_before_and_after_it` | Eight elections in 12 s deposed the leader that the test had chosen |
+
+The first was tried again on real processes, with three regions and 24 busy loops on two cores, and links that were
+up for 3 s and down for 4 s. About half of the windows got a session, and the longest time without one was 16 s.
+Without the loops, every window got one. So a shortage of CPU does delay sessions, but the 56 s did not recur. Nothing
+was changed: a dialler [pauses on purpose](narrow-links.md) while its timers are late, and holds only wait.

@@ -62,3 +62,13 @@ The tests are `restored_voters_wait_for_a_learner_that_is_down` and the three af
 **Cost of the fourth fix.** A restore from a backup that lists a learner needs that learner, or attestations. Power
 cuts and failovers do not. A paused replica, or one with a refused key, now blocks an attested restore until it is
 stopped.
+
+**Checks of the tests.** `attested_majority_does_not_override_a_host_whose_log_is_under_repair` fails if the transport
+reports no connection: no restored replica names the one under repair. The test of a starting host fails in the same
+way on the previous binary, and both tests of a stopped learner fail without its rule. On real processes, the previous
+binary elected a leader without a stopped learner. This one waited, and both ways on worked.
+
+**A failure of the simulator.** At seed 7079 with two regions of five, a restored region that ran the older release
+waited for good for a voter that was behind. The simulator's older release is the current code without its later
+messages, so it compared logs and got no answer. A real one compares none. Machines of one release now exchange the
+ends of their logs there. Between releases the message is still dropped, and the wait is the cost named above.

@@ -13,7 +13,8 @@ stayed held whenever replica 2 led, with every link up and no alarm.
 majority of an earlier set, as in [bug 69](bug-069-removed-hosts-start-again.md), because those could run
 a second copy of the region. The late host [drops the set](bug-238-late-host-kept-lost-member-sets.md) once it has rejoined.
 
-**Test.** `members::tests::removal_of_a_minority_retires_it_only_once_it_is_executed` in `server`.
+**Test.** `members::tests::removal_of_a_minority_retires_it_only_once_it_is_executed` in `server`. It fails if
+every announced removal retires its replica again.
 
 **Cost.** Another region refuses a removed minority once it has recorded the removal, as in release 0.2,
 and no longer from the first handshake that shows it.

@@ -15,7 +15,7 @@ starts a round trip later.
 
 **Test.** `session_begins_at_a_round_trip_above_the_silence_timeout` in `wan`. On real processes, a hold that was
 sent at the end of the cut settled within 45 s at a round trip of 4 s, and within 55 s at 8 s. That includes the 30 s
-of `flush_age_ms`.
+of `flush_age_ms`. At 8 s, checkpoints had not resumed a minute later in one run, and had after two in another.
 
 **Cost and limits.** One more attempt for each remote replica every 10 s of an outage. Both ends need this release.
 A link with a round trip of 30 s still counts as cut.

@@ -33,6 +33,12 @@ fn proof_that_is_requested_during_a_restart_finds_its_transfer() {
 }
 
 #[test]
+fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {
+    let options = Options { size: Some((2, 5)), ..Options::default() };
+    assert_eq!(run_simulation(7079, &options).violation, None);
+}
+
+#[test]
 fn small_regions_recover_from_damage_or_power_loss_without_an_attestation() {
     for replica_count in [2, 3] {
         let options = Options {
