@@ -68,6 +68,7 @@ that the product passes the stricter test, which the reviewer wrote and nobody e
 | A stopped source refunds undecided holds, in `tampering` and `closure`; the closure's model has a witness | Intended. The endings are exact, and every guard has a counterexample |
 | Go's `may_omit_ending`; the promise checker's refunds; the watcher's pins | Stricter (218) |
 | Tests erase the slots before they damage a log's end; a batch costs two writes | Intended (198). The damaged byte is the same, a sector's checksum |
+| The SDK's test of an undecided payment has unique ids, and its resend another `MsgId`; the test of lossy saves folds the references itself | The same assertions. The first shared its ids with other tests' payments, and the folding has moved to the caller |
 | `is_unchecked` hides a given-up member from the group's checker | As strict: only the new tests of bug 219 set it |
 
 ## Expected failures
