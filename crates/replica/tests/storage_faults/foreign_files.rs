@@ -243,6 +243,7 @@ fn index_of_an_earlier_release_is_rebuilt_across_restarts_without_a_finding() {
     let manifest = read_file(&disk, "derived-ids.manifest");
     let body_size = u64::from_le_bytes(manifest[12..20].try_into().unwrap()) as usize;
     write_file(&disk, "derived-ids.manifest", &manifest[..32 + body_size + 4]);
+    disk.open("derived-ids.manifest").unwrap().sync().unwrap();
     for seed in 0..3 {
         region.start(0);
         assert!(region.get_status(0).height > 0, "the snapshot is kept");

@@ -176,8 +176,9 @@ impl IndexMaintainer {
         runs.extend(output.map(Arc::new));
         let listed_runs = runs.iter().map(|run| run.descriptor).collect();
         let discarded_height = shared.discarded_height;
+        let stored_height = shared.ingest.lock().durable_height;
         Manifest { durable_height, fingerprint, discarded_height, next_run_id, runs: listed_runs }
-            .store(&*shared.disk, &shared.name)?;
+            .store(&*shared.disk, &shared.name, stored_height)?;
         let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
 
         let mut ingest = shared.ingest.lock();

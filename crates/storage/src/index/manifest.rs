@@ -1,16 +1,19 @@
 //! The atomically replaced list of an index's runs.
 //!
 //! The fingerprints are in a trailer, so releases 0.1 and 0.2 can use the index. They drop the
-//! trailer with their first change.
+//! trailer with their first change, and the index is then built again. A replica may return to such
+//! a release, which needs an index that covers its snapshot. So the earlier manifest and its runs
+//! stay until the new index is as high, and until then its manifest has another name.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::run::{RunDescriptor, parse_run_name};
+use super::run::{RunDescriptor, format_run_name, parse_run_name};
 use crate::Disk;
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, decode_value, encode_value,
+    remove_obsolete_file,
 };
 
 const MAGIC: Magic = *b"ZLIDXMAN";
@@ -50,12 +53,25 @@ impl Manifest {
         // A power loss must not bring back an older manifest after its runs were removed.
         disk.sync_directory()?;
         let (names, name) = (disk.list()?, format_manifest_name(index_name));
-        let manifest =
-            if names.contains(&name) { Self::read(disk, &name)? } else { Self::default() };
-        if manifest.durable_height == 0 && manifest.discarded_height > 0 {
-            manifest.store(disk, index_name)?;
+        let (mut manifest, mut run_ids) =
+            if names.contains(&name) { Self::read(disk, &name)? } else { Default::default() };
+        let rebuild_name = format_rebuild_name(index_name);
+        if names.contains(&rebuild_name) {
+            let rebuild = manifest.is_rebuilding().then(|| Self::read(disk, &rebuild_name));
+            // An earlier release may have crashed while it removed the files of the rebuild.
+            let is_stored = |&id: &u64| names.contains(&format_run_name(index_name, id));
+            match rebuild.transpose()?.filter(|(_, ids)| ids.iter().all(is_stored)) {
+                Some((rebuild, ids)) => {
+                    manifest = rebuild;
+                    run_ids.extend(ids);
+                }
+                None => {
+                    disk.remove(&rebuild_name)?;
+                    disk.sync_directory()?;
+                }
+            }
         }
-        let is_unlisted = |id| manifest.runs.iter().all(|run| run.id != id);
+        let is_unlisted = |id| !run_ids.contains(&id);
         for name in
             names.iter().filter(|it| parse_run_name(index_name, it).is_some_and(is_unlisted))
         {
@@ -64,15 +80,35 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Replaces the stored manifest durably. The contents of its runs must be durable.
-    pub fn store(&self, disk: &dyn Disk, index_name: &str) -> io::Result<()> {
+    fn is_rebuilding(&self) -> bool {
+        self.durable_height < self.discarded_height
+    }
+
+    /// Replaces the stored manifest, which has `stored_height`, durably. The contents of its runs
+    /// must be durable.
+    pub fn store(&self, disk: &dyn Disk, index_name: &str, stored_height: u64) -> io::Result<()> {
+        let (name, rebuild_name) =
+            (format_manifest_name(index_name), format_rebuild_name(index_name));
+        if self.is_rebuilding() {
+            return self.write(disk, index_name, rebuild_name);
+        }
+        if stored_height >= self.discarded_height {
+            return self.write(disk, index_name, name);
+        }
+        let (_, mut obsolete_ids) = Self::read(disk, &name)?;
+        obsolete_ids.retain(|&id| self.runs.iter().all(|run| run.id != id));
+        self.write(disk, index_name, name)?;
+        let run_names = obsolete_ids.into_iter().map(|id| format_run_name(index_name, id));
+        run_names.chain([rebuild_name]).try_for_each(|name| remove_obsolete_file(disk, &name))
+    }
+
+    fn write(&self, disk: &dyn Disk, index_name: &str, name: String) -> io::Result<()> {
         let Self { durable_height, fingerprint, discarded_height, next_run_id, .. } = *self;
         let runs = self.runs.iter().map(|run| (run.id, run.page_count)).collect();
         let mut bytes = encode_value(&Body { durable_height, next_run_id, runs });
         let runs = self.runs.iter().map(|run| (run.fingerprint, run.has_bound_pages)).collect();
         let trailer = encode_value(&Trailer { fingerprint, discarded_height, runs });
-        let name = format_manifest_name(index_name);
-        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let temporary_name = format_manifest_name(index_name) + TEMPORARY_SUFFIX;
         let mut file = StoredFile::create(disk, &temporary_name, MAGIC, [bytes.len() as u64, 0])?;
         bytes.extend(compute_checksum([0, HEADER_SIZE], &bytes));
         let checksum = compute_checksum([0, HEADER_SIZE + bytes.len() as u64], &trailer);
@@ -88,16 +124,20 @@ impl Manifest {
     }
 
     /// Nothing identifies the runs of a manifest without a trailer, so it is read as an empty one.
-    fn read(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+    /// Also returns the ids of the runs that the file lists.
+    fn read(disk: &dyn Disk, name: &str) -> io::Result<(Self, Vec<u64>)> {
         let (file, [size, _]) = StoredFile::open(disk, name, MAGIC)?;
         let report_malformed = || file.report_corruption(HEADER_SIZE, "malformed manifest");
         let size = (size as usize).saturating_add(CHECKSUM_SIZE);
         let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
         let Body { durable_height, next_run_id, runs } =
             decode_value(&body).ok_or_else(report_malformed)?;
+        let run_ids = runs.iter().map(|&(id, _)| id).collect();
         let offset = HEADER_SIZE + size as u64;
         let Some(trailer) = file.read_trailer(offset, [0, offset])? else {
-            return Ok(Self { discarded_height: durable_height, next_run_id, ..Self::default() });
+            let manifest =
+                Self { discarded_height: durable_height, next_run_id, ..Self::default() };
+            return Ok((manifest, run_ids));
         };
         let trailer = decode_value(&trailer).filter(|it: &Trailer| it.runs.len() == runs.len());
         let Trailer { fingerprint, discarded_height, runs: bindings } =
@@ -109,14 +149,20 @@ impl Manifest {
             has_bound_pages,
         };
         let runs = runs.into_iter().zip(bindings).map(describe_run).collect();
-        Ok(Self { durable_height, fingerprint, discarded_height, next_run_id, runs })
+        Ok((Self { durable_height, fingerprint, discarded_height, next_run_id, runs }, run_ids))
     }
 }
 
 /// Returns whether `name` is that of a file of the index `index_name`.
 pub fn is_index_file_name(index_name: &str, name: &str) -> bool {
     name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name) == format_manifest_name(index_name)
+        || name == format_rebuild_name(index_name)
         || parse_run_name(index_name, name).is_some()
+}
+
+/// Has the prefix of a run, so that releases 0.1 and 0.2 remove it with the runs that it lists.
+fn format_rebuild_name(index_name: &str) -> String {
+    format!("{index_name}.run-manifest")
 }
 
 fn format_manifest_name(index_name: &str) -> String {
