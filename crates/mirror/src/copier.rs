@@ -5,7 +5,7 @@
 
 use std::io;
 
-use zledger_types::{AccountId, RegionId, RegionView};
+use zledger_types::{AccountId, MAX_REPLICA_COUNT, RegionId, RegionView};
 
 use crate::message::{CopyReply, CopyRequest, Message, Outbox};
 use crate::pacer::Pacer;
@@ -15,6 +15,9 @@ use crate::store::{LayerWriter, Store};
 const COPY_DELAY_MS: u64 = 3000;
 /// The next holder is asked after this long.
 const REQUEST_TIMEOUT_MS: u64 = 500;
+/// After this many consecutive requests without a reply, no holder has the origin. That takes 9 s,
+/// and asks each of them at least twice.
+const MAX_UNANSWERED_COUNT: usize = 2 * MAX_REPLICA_COUNT;
 
 /// A copy of the accounts at `height`, of which those below `next_id` are written.
 struct PartialCopy {
@@ -32,18 +35,34 @@ pub struct Copier {
     /// The holder that was asked last, and whether it has answered.
     source: (u8, bool),
     copy: Option<PartialCopy>,
+    unanswered_count: usize,
 }
 
 impl Copier {
     pub fn new(origin: RegionId) -> Self {
-        Self { origin, height: None, request_at_ms: 0, source: (0, false), copy: None }
+        Self {
+            origin,
+            height: None,
+            request_at_ms: 0,
+            source: (0, false),
+            copy: None,
+            unanswered_count: 0,
+        }
+    }
+
+    /// Returns whether no holder answers for the origin. Until then, a checkpoint that is pinned
+    /// without the origin could become readable, and so unpin its last copy.
+    pub fn has_no_source(&self) -> bool {
+        self.unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
     /// Sends a request if one is due. `is_deferred` cancels the copy in favor of other work.
+    /// Unless `is_view_current`, the other holders may have unpinned the checkpoint in `view`.
     pub fn poll_request(
         &mut self,
         now_ms: u64,
         view: &RegionView,
+        is_view_current: bool,
         store: &Store,
         is_deferred: bool,
         outbox: &mut Outbox,
@@ -51,9 +70,11 @@ impl Copier {
         let (origin, checkpoint) = (self.origin, view.readable_checkpoint);
         let height = store.get_height(origin.index());
         let has_progress = self.height.replace(height) != Some(height);
-        let is_needed = checkpoint > 0
-            && view.peers[origin.index()].alarm.is_none()
-            && !store.is_readable(origin.index());
+        let is_needed =
+            view.peers[origin.index()].alarm.is_none() && !store.is_readable(origin.index());
+        if !is_needed {
+            self.unanswered_count = 0;
+        }
         if has_progress || is_deferred || !is_needed {
             (self.request_at_ms, self.copy) = (now_ms + COPY_DELAY_MS, None);
         }
@@ -66,8 +87,12 @@ impl Copier {
             return;
         };
         (self.source, self.request_at_ms) = ((source, false), now_ms + REQUEST_TIMEOUT_MS);
-        let request = CopyRequest { origin, checkpoint, first_id: self.get_next_id() };
-        outbox.send_to_replica(source, &Message::CopyRequest(request));
+        self.unanswered_count += usize::from(is_view_current);
+        // No holder pins checkpoint 0.
+        if checkpoint > 0 {
+            let request = CopyRequest { origin, checkpoint, first_id: self.get_next_id() };
+            outbox.send_to_replica(source, &Message::CopyRequest(request));
+        }
     }
 
     pub fn apply_reply(
@@ -84,6 +109,7 @@ impl Copier {
             return Ok(());
         }
         (self.source.1, self.request_at_ms) = (true, now_ms + COPY_DELAY_MS);
+        self.unanswered_count = 0;
         let copy = self.copy.take();
         if let Some(head) = store.find_equal_head(origin, head) {
             return store.pin_copy(origin, request.checkpoint, head);

@@ -19,6 +19,9 @@ const STATUS_INTERVAL_MS: u64 = 250;
 /// Changes that no checkpoint has committed are committed after this long.
 const COMMIT_DELAY_MS: u64 = 3000;
 const SCAN_TIMEOUT_MS: u64 = 30_000;
+/// A scan without a chunk for this long no longer defers copies. The leader may have excluded this
+/// holder from it.
+const SCAN_IDLE_MS: u64 = 5000;
 
 /// A scan whose chunks are being written.
 struct ScanWriter {
@@ -119,7 +122,10 @@ impl Holder {
             }
         }
         if let Some(target) = &self.target {
-            self.store.pin_if_reached(target)?;
+            let is_lost = |origin: usize| {
+                self.copiers.get(&RegionId(origin as u8)).is_some_and(Copier::has_no_source)
+            };
+            self.store.pin_if_reached(target, is_lost)?;
         }
         if !self.store.is_dirty() {
             self.clean_at_ms = now_ms;
@@ -173,9 +179,12 @@ impl Holder {
         defer_large: bool,
         outbox: &mut Outbox,
     ) {
-        let is_deferred = defer_large || self.scans.iter().any(Option::is_some);
+        let is_active = |scan: &ScanWriter| now_ms < scan.written_at_ms + SCAN_IDLE_MS;
+        let is_deferred = defer_large || self.scans.iter().flatten().any(is_active);
+        let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
+        let is_view_current = self.target.as_ref().is_some_and(|it| it.number <= latest_number);
         for copier in self.copiers.values_mut() {
-            copier.poll_request(now_ms, view, &self.store, is_deferred, outbox);
+            copier.poll_request(now_ms, view, is_view_current, &self.store, is_deferred, outbox);
         }
     }
 

@@ -20,9 +20,10 @@ use self::push::PushSender;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::message::{
-    Assignment, HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, ScanRequest, SessionId,
+    Assignment, HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, RelayScope, ScanChunk,
+    ScanRequest, SessionId,
 };
-use crate::{AccountScan, MirrorConfig};
+use crate::{AccountScan, MirrorConfig, MirrorReader};
 
 /// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
 const MAX_CONTROL_LANE_BYTES: usize = 8 << 10;
@@ -39,6 +40,8 @@ pub struct Context<'a> {
     /// Whether a replay has priority over large transfers.
     pub should_defer: bool,
     pub prober: &'a mut Prober,
+    pub reader: &'a MirrorReader,
+    pub view: Option<&'a RegionView>,
     /// Whether protocol version 3 is active, so that every region confirms the pushes it relays.
     pub has_linked_pushes: bool,
 }
@@ -102,7 +105,9 @@ impl Leader {
         from: RegionId,
         message: RegionMessage,
     ) {
-        let Some(feed) = self.coordinator.feeds.get_mut(&from) else { return };
+        if !self.coordinator.feeds.contains_key(&from) {
+            return;
+        }
         match message {
             RegionMessage::Push(_) => {}
             RegionMessage::LinkedPush(linked) => {
@@ -119,23 +124,58 @@ impl Leader {
                     feed.handle_pull_reply(context, from, since_height, deltas);
                 }
             }
-            RegionMessage::ScanRequest(request) => self.handle_scan_request(context, from, request),
-            RegionMessage::ScanChunk(chunk) => {
-                if let Some(receiver) = feed.scans.get_mut(&chunk.scan) {
-                    receiver.handle_chunk(context.now_ms, chunk);
-                }
+            RegionMessage::ScanRequest(request) => {
+                self.handle_scan_request(context, from, request, None)
+            }
+            RegionMessage::RelayedScanRequest(scope, request) => {
+                self.handle_scan_request(context, from, request, Some(scope))
+            }
+            RegionMessage::ScanChunk(chunk) => self.handle_scan_chunk(context, from, from, chunk),
+            RegionMessage::RelayedScanChunk(origin, chunk) => {
+                self.handle_scan_chunk(context, from, origin, chunk)
             }
             RegionMessage::ScanCancel(scan) => drop(self.scan_senders.remove(&(from, scan))),
-            RegionMessage::ScanAbort(scan) => drop(feed.scans.remove(&scan)),
+            RegionMessage::ScanAbort(scan) => {
+                for feed in self.coordinator.feeds.values_mut() {
+                    feed.scans.retain(|&id, receiver| (id, receiver.get_sender()) != (scan, from));
+                }
+            }
         }
     }
 
-    fn handle_scan_request(&mut self, context: &mut Context, from: RegionId, request: ScanRequest) {
+    fn handle_scan_chunk(
+        &mut self,
+        context: &Context,
+        from: RegionId,
+        origin: RegionId,
+        chunk: ScanChunk,
+    ) {
+        if let Some(feed) = self.coordinator.feeds.get_mut(&origin)
+            && let Some(receiver) = feed.scans.get_mut(&chunk.scan)
+            && receiver.get_sender() == from
+        {
+            receiver.handle_chunk(context.now_ms, chunk);
+        }
+    }
+
+    fn handle_scan_request(
+        &mut self,
+        context: &mut Context,
+        from: RegionId,
+        request: ScanRequest,
+        relay_scope: Option<RelayScope>,
+    ) {
         let (key, now_ms) = ((from, request.scan), context.now_ms);
-        if request.source.is_none() && self.scan_senders.len() < MAX_SCAN_SENDERS {
-            self.scan_senders.entry(key).or_insert_with(|| {
-                ScanSender::new(now_ms, from, request, self.source_ids.allocate_next())
-            });
+        if request.source.is_none()
+            && self.scan_senders.len() < MAX_SCAN_SENDERS
+            && !self.scan_senders.contains_key(&key)
+        {
+            let sender = ScanSender::new(now_ms, from, request, self.source_ids.allocate_next());
+            let sender = match relay_scope {
+                Some(scope) => sender.into_relay(context, scope),
+                None => Some(sender),
+            };
+            self.scan_senders.extend(sender.map(|sender| (key, sender)));
         }
         let sender = self.scan_senders.get_mut(&key);
         if !sender.is_some_and(|sender| sender.handle_request(now_ms, request)) {

@@ -30,7 +30,11 @@ impl Format for Message {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Region(RegionMessage::LinkedPush(_))
+            Self::Region(
+                RegionMessage::LinkedPush(_)
+                | RegionMessage::RelayedScanRequest(..)
+                | RegionMessage::RelayedScanChunk(..),
+            )
             | Self::CopyRequest(_)
             | Self::SharedPushes(..)
             | Self::Holder(HolderMessage::CopyReply(_)) => ProtocolVersion::V3,
@@ -129,10 +133,22 @@ pub enum RegionMessage {
     ScanChunk(ScanChunk),
     /// The requester needs no more chunks of the scan.
     ScanCancel(SessionId),
-    /// The origin cannot continue the scan.
+    /// The sender cannot continue the scan.
     ScanAbort(SessionId),
     /// The sender's changes at one seal.
     LinkedPush(LinkedDelta),
+    /// Like [`Self::ScanRequest`], for the receiver's mirror of a third region.
+    RelayedScanRequest(RelayScope, ScanRequest),
+    /// Part of a scan of the sender's mirror of this region.
+    RelayedScanChunk(RegionId, ScanChunk),
+}
+
+/// What a scan of another region's mirror may contain.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayScope {
+    pub origin: RegionId,
+    /// The height of a checkpointed head of `origin`.
+    pub max_height: u64,
 }
 
 /// One seal's changes, with the roots of the origin's block tree that identify their chain.
@@ -163,7 +179,7 @@ pub struct ScanRequest {
 pub struct ScanChunk {
     /// Chosen by the requester.
     pub scan: SessionId,
-    /// Chosen by the origin. Two of its leaders may answer one request, with different chunks.
+    /// Chosen by the sender. Two of its leaders may answer one request, with different chunks.
     pub source: SessionId,
     pub since_height: u64,
     pub height: u64,

@@ -260,6 +260,8 @@ impl Mirror {
             push_receivers: &mut self.push_receivers,
             outbox: &mut self.outbox,
             prober: &mut self.prober,
+            reader: &self.reader,
+            view: self.view.as_deref(),
             has_linked_pushes: (self.view.as_ref())
                 .is_some_and(|view| view.administration.protocol_version >= ProtocolVersion::V3),
             should_defer: self.backlog.poll_should_defer(now.monotonic_ms()),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use zledger_types::{AccountId, RemoteAccount};
 
-use crate::message::{CopyReply, CopyRequest};
-use crate::store::Contents;
+use crate::message::{CopyReply, CopyRequest, RelayScope};
+use crate::store::{Contents, LayerScan};
 
 /// Where [`MirrorReader::verify_next`] continues. The default is the start.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -60,6 +60,11 @@ impl MirrorReader {
     pub(crate) fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {
         let contents = self.contents.read().clone();
         contents.read_accounts(request)
+    }
+
+    pub(crate) fn scan_layers(&self, scope: RelayScope, since_height: u64) -> Option<LayerScan> {
+        let contents = self.contents.read().clone();
+        contents.scan_layers(scope.origin.index(), since_height, scope.max_height)
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

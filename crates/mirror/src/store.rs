@@ -17,7 +17,7 @@ use zledger_storage::Disk;
 use zledger_types::Hash;
 
 use self::contents::PinnedCheckpoint;
-pub use self::contents::{Contents, PinnedHead};
+pub use self::contents::{Contents, LayerScan, PinnedHead};
 use self::files::FileSet;
 use self::layer::Layer;
 pub use self::layer::LayerWriter;
@@ -132,9 +132,13 @@ impl Store {
     }
 
     /// Pins and commits `target` if every origin's top layer has the accounts of its head. An
-    /// optional head may be missing, unless reads of its origin would then be refused where the
-    /// oldest pinned checkpoint answers them.
-    pub fn pin_if_reached(&mut self, target: &Target) -> io::Result<()> {
+    /// optional head may be missing if no other holder has its origin (`is_lost`), and the oldest
+    /// pinned checkpoint does not have it either.
+    pub fn pin_if_reached(
+        &mut self,
+        target: &Target,
+        is_lost: impl Fn(usize) -> bool,
+    ) -> io::Result<()> {
         let heads: Vec<_> = (target.heads.iter().enumerate())
             .map(|(origin, head)| self.match_head(origin, head.as_ref()?))
             .collect();
@@ -143,7 +147,8 @@ impl Store {
             let is_served = checkpoints.first().is_some_and(|it| it.heads[origin].is_some());
             origin == self.own_region
                 || heads[origin].is_some()
-                || target.heads[origin].is_none_or(|head| head.is_optional && !is_served)
+                || target.heads[origin]
+                    .is_none_or(|head| head.is_optional && !is_served && is_lost(origin))
         });
         let is_new = checkpoints.last().is_none_or(|last| last.number < target.number);
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {

@@ -91,10 +91,15 @@ impl Coordinator {
                 *feed = Feed::new(*origin);
                 continue;
             };
-            let heights = (self.holders.iter()).map(|(&holder, progress)| {
-                (holder, progress.status.origins[origin.index()].height)
-            });
-            feed.poll(context, head, heights.collect(), &mut self.scan_ids);
+            let heights: BTreeMap<_, _> = (self.holders.iter())
+                .map(|(&holder, progress)| (holder, progress.status.origins[origin.index()].height))
+                .collect();
+            // Once a majority has the head, it becomes readable and the others copy it locally.
+            let members = view.membership.get_current();
+            let voter_heights = members.list_voters().filter_map(|voter| heights.get(&voter));
+            let reached_count = voter_heights.filter(|&&it| it >= head.accounts_height).count();
+            let needs_relay = head.is_optional && reached_count < members.get_majority();
+            feed.poll(context, head, heights, needs_relay, &mut self.scan_ids);
         }
     }
 
@@ -128,7 +133,7 @@ impl Coordinator {
         }
     }
 
-    /// A cut-off origin cannot answer a scan, so a holder that has lost it must not wait for it.
+    /// A cut-off origin cannot answer a scan, so holders that have all lost it must not wait for it.
     fn mark_cut_off_origins(&mut self, target: &mut Target) {
         for (origin, head) in target.heads.iter_mut().enumerate() {
             let Some(head) = head else { continue };

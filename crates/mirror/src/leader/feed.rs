@@ -1,14 +1,15 @@
 //! Advances the holders' copies of one origin to a target head.
 //!
 //! A holder gets its changes from the first source that has them: the leader's buffer, the
-//! origin's buffer, a third region's buffer if the origin does not reply, and last a scan.
+//! origin's buffer, a third region's buffer if the origin does not reply, and last a scan. While
+//! the origin is cut off, a third region answers that scan from its mirror.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use zledger_types::{Lane, RegionId};
 
 use super::Context;
-use super::scan_receiver::ScanReceiver;
+use super::scan_receiver::{Relay, ScanReceiver};
 use crate::change_buffer::Delta;
 use crate::message::{HolderMessage, OriginStatus, RegionMessage, SessionId};
 use crate::target::TargetHead;
@@ -26,6 +27,8 @@ struct Gap {
     pulled_at_ms: Option<u64>,
     /// The origin's buffer does not have the successor either.
     needs_scan: bool,
+    /// A third region's buffer does not have it.
+    needs_relayed_scan: bool,
 }
 
 /// See the module documentation.
@@ -35,6 +38,8 @@ pub struct Feed {
     /// The time of each pull whose reply may still arrive, by region and `since_height`.
     pending_pulls: BTreeMap<(RegionId, u64), u64>,
     next_deferred_pull_at_ms: u64,
+    /// The third regions that have replied without deltas, in the order in which they get a scan.
+    relays: VecDeque<RegionId>,
     /// For each holder, the `since_height` and the time of the last delta.
     sent_deltas: BTreeMap<u8, (u64, u64)>,
     /// A holder takes part in at most one.
@@ -48,6 +53,7 @@ impl Feed {
             gaps: BTreeMap::new(),
             pending_pulls: BTreeMap::new(),
             next_deferred_pull_at_ms: 0,
+            relays: VecDeque::new(),
             sent_deltas: BTreeMap::new(),
             scans: BTreeMap::new(),
         }
@@ -68,10 +74,16 @@ impl Feed {
         let buffer = &mut context.buffers[self.origin.index()];
         deltas.into_iter().for_each(|delta| buffer.insert(delta));
         if let Some(gap) = self.gaps.get_mut(&since_height)
-            && from == self.origin
             && !buffer.has_successor(since_height)
         {
-            gap.needs_scan = true;
+            if from == self.origin {
+                gap.needs_scan = true;
+            } else {
+                gap.needs_relayed_scan = true;
+                if !self.relays.contains(&from) {
+                    self.relays.push_back(from);
+                }
+            }
         }
     }
 
@@ -79,15 +91,17 @@ impl Feed {
         !self.scans.is_empty() || self.gaps.values().any(|gap| gap.needs_scan)
     }
 
-    /// `heights` maps each responsive holder to its height.
+    /// `heights` maps each responsive holder to its height. `needs_relay` allows scans from third
+    /// regions.
     pub fn poll(
         &mut self,
         context: &mut Context,
         head: TargetHead,
         mut heights: BTreeMap<u8, u64>,
+        needs_relay: bool,
         session_ids: &mut SessionId,
     ) {
-        self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbox));
+        self.scans.retain(|_, scan| scan.poll(context.now_ms, needs_relay, context.outbox));
         self.remove_lost_pulls(context);
         heights.retain(|&holder, &mut height| {
             height < head.accounts_height && !self.scans.values().any(|s| s.has_holder(holder))
@@ -101,7 +115,8 @@ impl Feed {
             self.pull_if_due(context, head, height);
         }
         if !context.should_defer {
-            self.start_scan_if_needed(context.now_ms, uncovered, session_ids);
+            let max_relayed_height = needs_relay.then_some(head.height);
+            self.start_scan_if_needed(context.now_ms, uncovered, max_relayed_height, session_ids);
         }
     }
 
@@ -178,13 +193,22 @@ impl Feed {
         &mut self,
         now_ms: u64,
         mut heights: BTreeMap<u8, u64>,
+        max_relayed_height: Option<u64>,
         session_ids: &mut SessionId,
     ) {
-        let Some((&gap_height, _)) = self.gaps.iter().rfind(|(_, gap)| gap.needs_scan) else {
-            return;
-        };
+        let Some((gap_height, relay)) = self.select_scan(max_relayed_height) else { return };
         heights.retain(|_, height| *height <= gap_height && (*height == 0) == (gap_height == 0));
         let id = session_ids.allocate_next();
-        self.scans.insert(id, ScanReceiver::new(now_ms, self.origin, id, &heights));
+        self.scans.insert(id, ScanReceiver::new(now_ms, self.origin, relay, id, &heights));
+    }
+
+    /// Returns the height of the gap to scan, and the third region to ask instead of the origin.
+    fn select_scan(&mut self, max_relayed_height: Option<u64>) -> Option<(u64, Option<Relay>)> {
+        if let Some((&height, _)) = self.gaps.iter().rfind(|(_, gap)| gap.needs_scan) {
+            return Some((height, None));
+        }
+        let max_height = max_relayed_height?;
+        let (&height, _) = self.gaps.iter().rfind(|(_, gap)| gap.needs_relayed_scan)?;
+        Some((height, Some(Relay { region: self.relays.pop_front()?, max_height })))
     }
 }

@@ -7,6 +7,7 @@ use zledger_types::{AccountId, RemoteAccount};
 
 use super::cursor::AccountCursor;
 use super::layer::Layer;
+use crate::chunk::Chunk;
 use crate::message::{CopyReply, CopyRequest};
 
 /// A checkpoint whose state is retained: no merge removes a layer boundary that it refers to.
@@ -24,6 +25,23 @@ pub struct PinnedHead {
     /// The height of the highest layer that belongs to the state, or 0.
     pub layer_height: u64,
     pub time_ms: u64,
+}
+
+/// The values at `height` of at least the accounts that changed after an earlier height. A layer has
+/// every account that changed since the layer below it, so the lower layers are not needed.
+pub struct LayerScan {
+    pub height: u64,
+    layers: Vec<Arc<Layer>>,
+    cursor: AccountCursor,
+}
+
+impl LayerScan {
+    /// Returns the next accounts and whether they are the last, or `None` if a layer is damaged.
+    pub fn read_chunk(&mut self) -> Option<(Chunk, bool)> {
+        let accounts = self.cursor.read_chunk();
+        let is_intact = !self.layers.iter().any(|layer| layer.is_damaged());
+        is_intact.then(|| (accounts, self.cursor.get_next_id().is_none()))
+    }
 }
 
 /// Cheap to clone, which is how it is published to readers.
@@ -59,6 +77,25 @@ impl Contents {
         let accounts = cursor.read_chunk();
         let is_intact = !layers.iter().any(|layer| layer.is_damaged());
         is_intact.then(|| CopyReply { request, head, accounts, next_id: cursor.get_next_id() })
+    }
+
+    /// Scans the layers of `origin` that end in `(since_height, max_height]`, if there is one.
+    pub fn scan_layers(
+        &self,
+        origin: usize,
+        since_height: u64,
+        max_height: u64,
+    ) -> Option<LayerScan> {
+        let layers = self.layers.get(origin)?.iter();
+        let is_selected =
+            |layer: &&Arc<Layer>| since_height < layer.height() && layer.height() <= max_height;
+        let layers: Vec<_> = layers.filter(is_selected).cloned().collect();
+        let height = layers.last()?.height();
+        Some(LayerScan {
+            height,
+            cursor: AccountCursor::new(&layers, AccountId::from_bits(0)),
+            layers,
+        })
     }
 
     /// Returns the head and the layers of `origin` at checkpoint `number`, if they are pinned.

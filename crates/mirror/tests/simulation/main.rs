@@ -181,9 +181,9 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.regions[2].is_cut_off = true;
     cluster.run_for(2000);
-    // Without their buffers, neither leader can supply region 2's accounts.
-    cluster.start_replica(1, 0);
+    // Without their buffers and mirrors, neither region can supply region 2's accounts.
     for holder in 0..REPLICA_COUNT {
+        cluster.replace_disk(1, holder, MemoryDisk::new());
         cluster.replace_disk(0, holder, MemoryDisk::new());
     }
     cluster.run_until_current(20_000, &[0]);

@@ -1,12 +1,12 @@
 //! Neither an outage nor a minority's crash gets a remote read refused.
 
 use zledger_mirror::MirrorOutput;
-use zledger_storage::MemoryDisk;
+use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::Now;
 use zledger_types::encoding::Tag;
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
-use crate::{ALL_REGIONS, start_loaded_cluster};
+use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT, start_loaded_cluster};
 
 /// Requires, at every tick, that some replica of each region answers for each other region.
 fn run_with_reads(cluster: &mut Cluster, duration_ms: u64) {
@@ -156,4 +156,61 @@ fn flapping_region_stops_the_readable_checkpoint_for_one_period_at_most() {
 #[should_panic(expected = "remote reads froze")]
 fn region_that_returns_too_briefly_for_a_pull_does_not_stop_the_readable_checkpoint() {
     assert_progress_in_each_period(400);
+}
+
+/// Region 0 misses a seal of `origin` that only the holders of `relay` have, and no buffer. It then
+/// reaches every region but `origin`.
+fn miss_unbuffered_seal(cluster: &mut Cluster, origin: usize, relay: usize) {
+    let regions = 0..cluster.regions.len();
+    let others = Vec::from_iter(regions.filter(|&region| region != origin && region != relay));
+    others.iter().for_each(|&region| cluster.regions[region].is_cut_off = true);
+    cluster.seal(origin, LARGE_CHANGE_COUNT);
+    cluster.run_for(1000);
+    cluster.run_until_current(20_000, &[relay]);
+    cluster.regions[origin].is_cut_off = true;
+    cluster.run_for(1000);
+    cluster.elect_leader(relay, 1);
+    others.iter().for_each(|&region| cluster.regions[region].is_cut_off = false);
+}
+
+#[test]
+fn missed_changes_of_a_cut_off_region_come_from_the_mirror_of_another() {
+    for (region_count, relay) in [(3, 1), (5, 1), (5, 3)] {
+        let mut cluster = start_loaded_cluster(&vec![100_000; region_count]);
+        let origin = region_count - 1;
+        miss_unbuffered_seal(&mut cluster, origin, relay);
+        cluster.fault_probability = 0.02;
+        cluster.run_until_current(40_000, &Vec::from_iter(0..origin));
+        let holder = (0..REPLICA_COUNT).find(|&it| cluster.verify_read(0, it, origin, 0)).unwrap();
+        assert!((0..100_100).all(|index| cluster.verify_read(0, holder, origin, index)));
+    }
+}
+
+#[test]
+fn damaged_mirror_relays_no_partial_state() {
+    let mut cluster = start_loaded_cluster(&[200, 200, 100_000]);
+    miss_unbuffered_seal(&mut cluster, 2, 1);
+    let disk = cluster.regions[1].replicas[1].memory_disk.clone();
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("mirror-data-")) {
+        let file = disk.open(name).unwrap();
+        file.write_at(file.get_length().unwrap() / 2, &[0xff; 8]).unwrap();
+    }
+    cluster.run_until_current(40_000, &[0, 1]);
+    cluster.run_for(8000);
+    assert!((0..100_100).all(|index| cluster.verify_read(0, 0, 2, index)));
+}
+
+/// The readable checkpoint cannot advance with region 2, and a majority has not copied it yet.
+#[test]
+fn replaced_disks_do_not_advance_past_the_last_copy_of_a_region() {
+    let mut cluster = start_loaded_cluster(&[200, 200, 100_000]);
+    cluster.seal(2, 4000);
+    cluster.regions[2].is_cut_off = true;
+    run_with_reads(&mut cluster, 20_000);
+    for replica in 1..REPLICA_COUNT {
+        cluster.replace_disk(0, replica, MemoryDisk::new());
+        run_with_reads(&mut cluster, 300);
+    }
+    run_with_reads(&mut cluster, 40_000);
+    assert!((0..REPLICA_COUNT).all(|replica| cluster.verify_read(0, replica, 2, 0)));
 }
