@@ -126,7 +126,7 @@ impl RegionClock {
         now: Now,
     ) -> Option<Reading> {
         let Some(reference) = reference else {
-            let is_confirmed = self.peer_count > 0 && self.has_support(agreed, u64::MAX, now);
+            let is_confirmed = self.peer_count > 0 && self.has_support(agreed, None, u64::MAX, now);
             return is_confirmed.then_some(agreed);
         };
         if agreed.is_near(reference) {
@@ -136,7 +136,7 @@ impl RegionClock {
             self.step.as_ref().map_or(0, |it| it.first_sample.get_age_ms(now.monotonic_ms()));
         let is_confirmed = match self.peer_count {
             0 => age_ms >= STEP_DELAY_MS,
-            _ => self.has_support(agreed, age_ms, now),
+            _ => self.has_support(agreed, Some(reference), age_ms, now),
         };
         is_confirmed.then_some(agreed).or_else(|| {
             let witness = self.read_regions(now).into_iter().find(|it| it.is_near(reference))?;
@@ -171,11 +171,19 @@ impl RegionClock {
 
     /// Returns whether a majority of this region and its peers has the time `agreed`, in samples
     /// younger than `max_age_ms`. An older one may be of a time that its region has since corrected.
-    fn has_support(&self, agreed: Reading, max_age_ms: u64, now: Now) -> bool {
+    /// An imprecise one must also rule out `reference`.
+    fn has_support(
+        &self,
+        agreed: Reading,
+        reference: Option<Reading>,
+        max_age_ms: u64,
+        now: Now,
+    ) -> bool {
         let monotonic_ms = now.monotonic_ms();
         let readings = (self.list_region_samples(now))
             .filter(|(_, sample)| sample.get_age_ms(monotonic_ms) < max_age_ms)
             .map(|(_, sample)| sample.get_reading(monotonic_ms))
+            .filter(|it| it.is_precise() || !reference.is_some_and(|other| it.is_near(other)))
             .chain(find_median(&mut self.read_voters(now), self.get_majority()));
         2 * readings.filter(|it| it.is_near(agreed)).count() > self.peer_count + 1
     }

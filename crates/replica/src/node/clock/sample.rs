@@ -29,6 +29,11 @@ impl Reading {
         !self.is_ahead_of(other) && !other.is_ahead_of(self)
     }
 
+    /// Returns whether the bounds are within the tolerance of each other.
+    pub fn is_precise(self) -> bool {
+        self.latest_ms.saturating_sub(self.earliest_ms) <= CLOCK_TOLERANCE_MS
+    }
+
     /// Returns whether this clock is ahead of `other` by more than the tolerance.
     pub fn is_ahead_of(self, other: Self) -> bool {
         self.earliest_ms.saturating_sub(other.latest_ms) > CLOCK_TOLERANCE_MS

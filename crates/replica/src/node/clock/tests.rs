@@ -553,3 +553,23 @@ fn contradicted_clocks_report_the_time_of_their_blocks() {
     sample_regions(&mut clock, 0, &[0]);
     assert_eq!(measure_error(&clock, 200, HOUR_MS).1, -100);
 }
+
+#[test]
+fn slow_sample_that_fits_the_previous_time_confirms_no_step() {
+    for offset_ms in [6000, -6000] {
+        let mut clock = create_confirmed_clock(3);
+        for elapsed_ms in (100_000..=114_000).step_by(1000) {
+            sample_voters(&mut clock, elapsed_ms, &[offset_ms; 3]);
+        }
+        // The round trip is 12 s.
+        let mut other = create_clock(1);
+        sample_voters(&mut other, 108_000, &[0]);
+        for region in [1, 2].map(RegionId) {
+            let reply = other.create_region_reply(region, 102_000, create_now(108_000, 0));
+            clock.handle_region_reply(region, reply.unwrap(), create_now(114_000, offset_ms));
+        }
+        let (_, error_ms) = measure_error(&clock, 114_000, offset_ms);
+        let [earliest_ms, latest_ms] = measure_bounds(&clock, 114_000).unwrap_or([error_ms; 2]);
+        assert!(earliest_ms <= 0 && latest_ms >= 0, "the time is {error_ms} ms ahead");
+    }
+}
