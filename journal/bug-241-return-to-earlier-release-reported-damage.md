@@ -22,3 +22,5 @@ without the fix. On real processes, a return to either release reported damage b
 
 **Changed test.** `index_of_an_earlier_release_is_rebuilt_across_restarts_without_a_finding` now syncs the manifest
 that it prepares, as those releases do. It had relied on the first start to replace that file before a power cut.
+`release_0_*_is_opened_verified_and_continued` required that the start removes the earlier index. They now require
+that its files stay unchanged, like every other file of the set.

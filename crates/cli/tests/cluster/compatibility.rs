@@ -196,12 +196,6 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
         if is_transient || contents.iter().skip(FILE_HEADER_BYTES).all(|&byte| byte == 0) {
             continue;
         }
-        // An id index without fingerprints is built again from the stored blocks.
-        if name.starts_with("derived-ids") {
-            let is_kept = handle.metadata().unwrap().nlink() == 1;
-            assert!(!is_kept, "{region} kept {name}, so this set must not be exempt");
-            continue;
-        }
         // A merge can be due at the start. Over the cut link, only stored layers can be its input.
         let is_merged = path.with_file_name("mirror-data-0000000002").exists();
         if name.starts_with("mirror-data") && is_merged {
