@@ -50,6 +50,8 @@ pub struct Instruction {
     pub(crate) id_without_uetr: Option<TransferId>,
     /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
     pub(crate) placeholder_id: Option<TransferId>,
+    /// See [`extend_summary_lookup`](crate::extend_summary_lookup).
+    pub(crate) max_summary_count: usize,
     pub(crate) resolution: Resolution,
 }
 

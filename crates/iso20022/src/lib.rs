@@ -38,7 +38,8 @@ pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
 pub use quotation::QueryContext;
 pub use report::{ReportContext, StatusReport, TransactionReport};
 pub use resend::{
-    create_lookup, create_search, extend_lookup, list_unknown_flagged_ids, resolve_payments,
+    create_lookup, create_search, extend_lookup, extend_summary_lookup, list_unknown_flagged_ids,
+    resolve_payments,
 };
 pub use routing::{Route, Router, RoutingContext};
 pub use saved_report::SavedReport;

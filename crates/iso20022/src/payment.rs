@@ -15,6 +15,7 @@ use crate::envelope::Envelope;
 use crate::identification::read_id;
 use crate::instruction::MessageDetails;
 use crate::party::Party;
+use crate::resemblance::MAX_CANDIDATE_COUNT;
 use crate::resend::Resolution;
 use crate::schedule::{parse_day, parse_earliest_time_ms};
 use crate::search::IdSequence;
@@ -247,6 +248,7 @@ impl PaymentReader<'_> {
                 sibling_ids,
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
+                max_summary_count: MAX_CANDIDATE_COUNT,
                 resolution: Resolution::New(id),
             };
             instruction.fingerprint = instruction.details.compute_fingerprint(instruction.origin);

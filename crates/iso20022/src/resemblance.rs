@@ -18,9 +18,11 @@ pub(crate) struct CandidateKey {
     pub key: PaymentKey,
     /// False if banks reuse the key's id, and a key with `EndToEndId` finds the same payments.
     pub needs_all_records: bool,
-    /// Whether a payment that is dated after the key's newest record is new unless it resembles one
-    /// of the records that were read.
-    pub is_limited_by_date: bool,
+    /// Whether it is [`PaymentAttribute::SummaryWithUetr`]. A payment that is dated after the newest
+    /// such record is new unless it resembles one of those that were read.
+    pub is_summary_key: bool,
+    /// The largest number of records with which the payment is compared.
+    pub max_record_count: usize,
 }
 
 /// How a payment is related to a record with another transfer id.
@@ -82,10 +84,16 @@ impl Instruction {
                     || (has_uetr && matches!(id, SharedId::Transaction(_))));
             attributes.push((create_attribute(id, payment_type, amount, currency), !is_redundant));
         }
-        let create_key = |(attribute, needs_all_records): (PaymentAttribute<'_>, _)| CandidateKey {
-            key: attribute.compute_key(),
-            needs_all_records,
-            is_limited_by_date: matches!(attribute, PaymentAttribute::SummaryWithUetr(..)),
+        let create_key = |(attribute, needs_all_records): (PaymentAttribute<'_>, _)| {
+            let is_summary_key = matches!(attribute, PaymentAttribute::SummaryWithUetr(..));
+            let max_record_count =
+                if is_summary_key { self.max_summary_count } else { MAX_CANDIDATE_COUNT };
+            CandidateKey {
+                key: attribute.compute_key(),
+                needs_all_records,
+                is_summary_key,
+                max_record_count,
+            }
         };
         attributes.into_iter().map(create_key).collect()
     }

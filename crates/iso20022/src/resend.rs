@@ -25,6 +25,11 @@ use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 /// With at most this many scanned sequences, a message's precondition has all their ids.
 const MAX_GUARDED_SCAN_COUNT: usize = 4;
 
+/// After [`extend_summary_lookup`]: the number of summaries that a message reads, and of its
+/// comparisons with them.
+const SUMMARY_BUDGET: usize = 1 << 16;
+const SUMMARY_COMPARISON_BUDGET: usize = 1 << 20;
+
 /// What becomes of a payment.
 #[derive(Debug)]
 pub(crate) enum Resolution {
@@ -110,6 +115,30 @@ pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool 
     has_changed
 }
 
+/// Raises the limits of [`create_lookup`] for the payments with only a `TxId` that can be one of more
+/// summaries than its `records` have. Returns whether that lookup has changed.
+pub fn extend_summary_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool {
+    let instructions = payments.iter_mut().flat_map(|payment| &mut payment.instruction);
+    let (mut items, mut keys) = (Vec::new(), HashSet::new());
+    for instruction in instructions.filter(|it| it.details.get_own_ids() == [false, true]) {
+        let Instruction { details, amount, currency, .. } = &*instruction;
+        let key = details.get_summary_attribute(*amount, *currency).compute_key();
+        let found = records.get_by_key(key);
+        if found.len() > MAX_CANDIDATE_COUNT {
+            keys.extend((!instruction.is_dated_after(found, records)).then_some(key));
+            items.push((instruction, key));
+        }
+    }
+    items.retain(|(_, key)| keys.contains(key));
+    let count =
+        (SUMMARY_BUDGET / keys.len().max(1)).min(SUMMARY_COMPARISON_BUDGET / items.len().max(1));
+    let mut has_changed = false;
+    for (instruction, _) in items.into_iter().filter(|(it, _)| it.max_summary_count < count) {
+        (instruction.max_summary_count, has_changed) = (count, true);
+    }
+    has_changed
+}
+
 /// Omits the payments whose lookup has every id that they can have. Those ids are then guarded
 /// instead of the key of a common `EndToEndId`, for which messages would contend, and all of whose
 /// index entries a precondition would read.
@@ -121,10 +150,12 @@ fn list_searched_instructions(payments: &[Payment]) -> impl Iterator<Item = &Ins
 fn compute_key_limits(payments: &[Payment]) -> BTreeMap<PaymentKey, usize> {
     let mut limits = BTreeMap::new();
     for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
-        let keys = instruction.list_candidate_keys().into_iter().map(|it| it.key);
-        for key in keys.chain(instruction.list_sibling_keys()) {
+        let keys =
+            instruction.list_candidate_keys().into_iter().map(|it| (it.key, it.max_record_count));
+        let sibling_keys = instruction.list_sibling_keys().into_iter();
+        for (key, count) in keys.chain(sibling_keys.map(|key| (key, MAX_CANDIDATE_COUNT))) {
             // Each payment with the key can claim one of its records.
-            *limits.entry(key).or_insert(MAX_CANDIDATE_COUNT) += 1;
+            *limits.entry(key).or_insert(count) += 1;
         }
     }
     limits
@@ -422,7 +453,7 @@ impl<'a> Resolver<'a> {
             let records = self.candidates.entry(candidate.key).or_insert_with(|| {
                 let unclaimed =
                     found.iter().filter(|it| !self.claimed_ids.contains(&it.transfer.id));
-                unclaimed.take(MAX_CANDIDATE_COUNT + 1).collect()
+                unclaimed.take(candidate.max_record_count + 1).collect()
             });
             for record in records.iter() {
                 match instruction.compare_record(record) {
@@ -431,13 +462,10 @@ impl<'a> Resolver<'a> {
                     Resemblance::Distinct => {}
                 }
             }
-            let is_incomplete = records.len() > MAX_CANDIDATE_COUNT
+            let is_incomplete = records.len() > candidate.max_record_count
                 || found.len() >= self.key_limits[&candidate.key];
-            let time_ms =
-                found.first().and_then(|it| self.records.block_times_ms.get(&it.position.height));
-            let is_later = (instruction.origin.settlement_day.zip(time_ms))
-                .is_some_and(|(day, &time_ms)| i64::from(day) > get_latest_day(time_ms));
-            let is_excluded = candidate.is_limited_by_date && is_later;
+            let is_excluded =
+                candidate.is_summary_key && instruction.is_dated_after(found, self.records);
             if is_incomplete && candidate.needs_all_records && !is_excluded {
                 ambiguous_id = ambiguous_id.or(found.last().map(|it| it.transfer.id));
             }
@@ -496,6 +524,14 @@ impl Instruction {
             }
             _ => duplication.map(|reason| Resolution::Rejected(id, reason)),
         }
+    }
+
+    /// Returns whether the payment's date had not begun when the newest of `summaries` was recorded.
+    fn is_dated_after(&self, summaries: &[TransferRecord], records: &PaymentRecords) -> bool {
+        let time_ms =
+            summaries.first().and_then(|it| records.block_times_ms.get(&it.position.height));
+        (self.origin.settlement_day.zip(time_ms))
+            .is_some_and(|(day, &time_ms)| i64::from(day) > get_latest_day(time_ms))
     }
 
     fn list_original_ids(&self) -> impl Iterator<Item = TransferId> {

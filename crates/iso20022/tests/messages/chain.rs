@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use zledger_iso20022::{
     Search, SearchResults, TransactionReport, create_lookup, create_query_search, create_search,
-    extend_lookup, resolve_payments,
+    extend_lookup, extend_summary_lookup, resolve_payments,
 };
 use zledger_types::{
     BankId, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status, Transfer,
@@ -128,7 +128,10 @@ impl Chain {
         let mut payments = parse_payments(message).unwrap();
         let results = self.run_search(create_search(&payments), usize::MAX);
         extend_lookup(&mut payments, &results);
-        let found = self.find_payments(&create_lookup(&payments));
+        let mut found = self.find_payments(&create_lookup(&payments));
+        if extend_summary_lookup(&mut payments, &found) {
+            found = self.find_payments(&create_lookup(&payments));
+        }
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
         if payments
             .iter()

@@ -406,7 +406,7 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
         for day in [1, 9] {
             assert_eq!(resend_summary_without_uetr(id, 0, day), ["PDNG DUPL", "ACSC"], "{id}");
         }
-        assert_eq!(resend_summary_without_uetr(id, 20, 1)[0], "PDNG DUPL", "{id}");
+        assert_eq!(resend_summary_without_uetr(id, 20, 1), ["PDNG DUPL", "ACSC"], "{id}");
         assert_eq!(resend_summary_without_uetr(id, 20, 9)[1], "ACSC", "{id}");
     }
 }

@@ -100,6 +100,7 @@ impl<P: Ports> Service<P> {
         lookup: PaymentLookup,
     ) -> Result<PaymentRecords, ServiceError> {
         let item_count = lookup.ids.len() + lookup.keys.len() + lookup.listed_keys.len();
+        let item_count = lookup.keys.values().fold(item_count, |count, &limit| count.max(limit));
         let records = self
             .read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
             .await?;

@@ -6,7 +6,7 @@ use futures_util::future::OptionFuture;
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     Instruction, Payment, Route, Router, RoutingContext, create_lookup, create_search,
-    extend_lookup, list_unknown_flagged_ids, resolve_payments,
+    extend_lookup, extend_summary_lookup, list_unknown_flagged_ids, resolve_payments,
 };
 use zledger_types::{
     Acknowledgement, BankId, ClockStatus, CredentialId, MAX_BATCH_SIZE, PaymentKey, PaymentRecords,
@@ -77,18 +77,19 @@ async fn find_resends<B: Backend>(
     let create = move || Ok((create_search(&payments), payments));
     let (search, mut payments) = service.run_job(item_count, create).await?;
     let results = search_sent_records(service, bank, item_count, search).await?;
-    if !results.is_empty() {
-        // A payment can get every transfer id of its `MsgId`.
+    if !results.is_empty() || !records.by_key.is_empty() {
+        // A payment can get every transfer id of its `MsgId`, or as many records.
         item_count = MAX_BATCH_SIZE;
-        let extend = move || Ok((extend_lookup(&mut payments, &results), payments));
+        let extend = move || {
+            let has_changed = extend_lookup(&mut payments, &results)
+                | extend_summary_lookup(&mut payments, &records);
+            Ok((has_changed, payments, records))
+        };
         let has_changed;
-        (has_changed, payments) = service.run_job(item_count, extend).await?;
+        (has_changed, payments, records) = service.run_job(item_count, extend).await?;
         if has_changed {
             (payments, keys, records) = read_records(service, bank, item_count, payments).await?;
         }
-    }
-    if !records.by_key.is_empty() {
-        item_count = MAX_BATCH_SIZE;
     }
     let ids = list_unknown_flagged_ids(&payments, &records);
     if !ids.is_empty() {
