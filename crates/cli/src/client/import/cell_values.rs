@@ -6,6 +6,8 @@
 
 use super::repertoires::fold_text;
 
+const MONTH_NAMES: &str =
+    "january february march april may june july august september october november december";
 /// The longest abbreviation of a month's name.
 const MAX_ABBREVIATION_LENGTH: usize = 4;
 /// The day after which a spreadsheet counts a date that it shows as a number.
@@ -92,14 +94,30 @@ impl CellDate {
             || abbreviates(&other.word, &self.word)
     }
 
-    /// Returns whether the numbers of one date are among those of the other.
-    pub fn has_same_numbers(&self, other: &Self) -> bool {
-        let count =
-            |date: &Self, number: u32| date.numbers.iter().filter(|&&it| it == number).count();
-        let is_within = |left: &Self, right: &Self| {
-            left.numbers.iter().all(|&it| count(left, it) <= count(right, it))
-        };
-        is_within(self, other) || is_within(other, self)
+    /// Returns whether the dates, which have different formats, can be equal.
+    pub fn can_equal(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|it| it.word.chars().next());
+        left.zip(right).is_none_or(|(left, right)| left == right)
+            && (self.is_within(other) || other.is_within(self))
+    }
+
+    /// Returns whether `other` has each number of this date, and any day that it adds is the first.
+    fn is_within(&self, other: &Self) -> bool {
+        let (own, mut rest) = (self.list_numbers(), other.list_numbers());
+        for number in &own {
+            let Some(index) = rest.iter().position(|it| it == number) else { return false };
+            rest.swap_remove(index);
+        }
+        let is_month = own.len() == 2 && self.format.contains(&Field::Year);
+        let has_unknown_word = !self.word.is_empty() && own.len() == self.numbers.len();
+        !is_month || has_unknown_word || rest.iter().all(|&day| day == 1)
+    }
+
+    /// Returns the numbers, and that of the month if the word is its English name or an abbreviation.
+    fn list_numbers(&self) -> Vec<u32> {
+        let is_named = |name: &str| self.word.len() >= 3 && name.starts_with(&self.word);
+        let month = MONTH_NAMES.split(' ').zip(1..).find(|&(name, _)| is_named(name));
+        self.numbers.iter().copied().chain(month.map(|(_, number)| number)).collect()
     }
 }
 

@@ -191,8 +191,7 @@ impl<'a> SimilarRows<'a> {
             let keys = formats
                 .flat_map(|format| date.numbers.iter().map(|&it| Key::Date(format.clone(), it)));
             let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
-            candidates
-                .find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.has_same_numbers(&date)))
+            candidates.find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.can_equal(&date)))
         });
         row.map(|(index, _)| index)
     }
@@ -580,7 +579,9 @@ mod tests {
             ("1.3.2027", &["01.03.2027"]),
             ("1 March 27", &["01-Mar-27"]),
             ("1. März 27", &["01. Mrz 27"]),
-            ("March 2027", &["Mar-27"]),
+            ("March 2027", &["Mar-27", "3/1/2027"]),
+            ("Март 2027", &["мар.27", "01.03.2027"]),
+            ("2027-05", &["Mai 27", "май.27"]),
             ("1/3", &["03-Jan", "01. Mrz"]),
             ("4711.10", &["4711.1", "4711,1", "4711.100"]),
             ("4711.00", &["4711"]),
@@ -605,6 +606,12 @@ mod tests {
             ("1/12/2027", "11/2/2027"),
             ("juin 2027", "juillet 2027"),
             ("červen 2027", "červenec 2027"),
+            ("January 2027", "Feb-27"),
+            ("January 2027", "2027-02"),
+            ("Jan 27", "Feb 2027"),
+            ("Jan 2027", "15 Feb 2027"),
+            ("2027-01", "2027-02-01"),
+            ("Deposit 2027", "Rent 01/2027"),
             ("Mar-27", "Apr-27"),
             ("Rent 2027-03", "Rent 2027-04"),
             ("46447", "46448"),
