@@ -12,14 +12,15 @@ is `PDNG` `DUPL` if it has the content of a paid one. It is not `AM05`, because 
 The existing key of `EndToEndId` was not used, because later records would hide the summaries.
 
 At first, more than 8 summaries withheld every payment without a later date, and an independent test showed that
-for ordinary ones. A second lookup now reads up to 65,536 for them.
+for ordinary ones. A second lookup now reads up to 65,536 for them. The same test resent a payroll with a later date,
+so this covers every date up to a week after the newest summary.
 
 **Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`.
 
 **Cost.** One more index entry for each such summary. A new payment with only a `TxId` needs a UETR if it equals
-one of them. Without a later date it reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget.
+one of them. Without a date after that week it reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget.
 
-**Limit.** With more than 9 such summaries, a resend that also has a later date is compared only with the last
+**Limit.** With more than 9 such summaries, a resend with a date after that week is compared only with the last
 9. No key can find a summary by its content, because the digest covers the transfer id. Reading all of them for such dates
 would cost every later payment with a placeholder and a common amount, and refusing would stop those.
 `an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date` is expected to fail.

@@ -30,6 +30,9 @@ const MAX_GUARDED_SCAN_COUNT: usize = 4;
 const SUMMARY_BUDGET: usize = 1 << 16;
 const SUMMARY_COMPARISON_BUDGET: usize = 1 << 20;
 
+/// A payment is compared with all summaries if it is dated at most this long after the newest one.
+const SUMMARY_RESEND_DAYS: i64 = 7;
+
 /// What becomes of a payment.
 #[derive(Debug)]
 pub(crate) enum Resolution {
@@ -526,12 +529,13 @@ impl Instruction {
         }
     }
 
-    /// Returns whether the payment's date had not begun when the newest of `summaries` was recorded.
+    /// Returns whether the date is over [`SUMMARY_RESEND_DAYS`] after the newest of `summaries`.
     fn is_dated_after(&self, summaries: &[TransferRecord], records: &PaymentRecords) -> bool {
         let time_ms =
             summaries.first().and_then(|it| records.block_times_ms.get(&it.position.height));
-        (self.origin.settlement_day.zip(time_ms))
-            .is_some_and(|(day, &time_ms)| i64::from(day) > get_latest_day(time_ms))
+        (self.origin.settlement_day.zip(time_ms)).is_some_and(|(day, &time_ms)| {
+            i64::from(day) > get_latest_day(time_ms) + SUMMARY_RESEND_DAYS
+        })
     }
 
     fn list_original_ids(&self) -> impl Iterator<Item = TransferId> {

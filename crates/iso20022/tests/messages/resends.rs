@@ -300,7 +300,7 @@ fn a_payment_that_repeats_a_whole_message_is_told_apart_by_its_instruction_id() 
 }
 
 pub fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
-    let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt><ChrgBr>");
+    let date = format!("<IntrBkSttlmDt>2026-03-{day:02}</IntrBkSttlmDt><ChrgBr>");
     [format_payment(ids).replace("<ChrgBr>", &date)]
 }
 

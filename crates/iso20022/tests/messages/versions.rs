@@ -392,7 +392,7 @@ fn resend_summary_without_uetr(id: &str, later_count: usize, day: u8) -> [String
         let message = message.replace("Erika", &format!("Name {index}"));
         assert_eq!(chain.submit_message(&create_version_1_ledger(), &message), "ACSC");
     }
-    let time = "2026-03-09T12:00:00Z".parse().unwrap();
+    let time = "2026-03-20T12:00:00Z".parse().unwrap();
     let ledger = Ledger { time, ..create_latest_ledger() };
     [("T-0", "Name 0"), ("T-NEW", "Max")].map(|(transaction_id, name)| {
         let payment = format_dated_payment(&format!("EndToEndId={id} TxId={transaction_id}"), day);
@@ -403,11 +403,13 @@ fn resend_summary_without_uetr(id: &str, later_count: usize, day: u8) -> [String
 #[test]
 fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() {
     for id in ["E", "NOTPROVIDED", &"\u{20ac}".repeat(15)] {
-        for day in [1, 9] {
+        for day in [1, 10, 11] {
             assert_eq!(resend_summary_without_uetr(id, 0, day), ["PDNG DUPL", "ACSC"], "{id}");
         }
-        assert_eq!(resend_summary_without_uetr(id, 20, 1), ["PDNG DUPL", "ACSC"], "{id}");
-        assert_eq!(resend_summary_without_uetr(id, 20, 9)[1], "ACSC", "{id}");
+        for day in [1, 10] {
+            assert_eq!(resend_summary_without_uetr(id, 20, day), ["PDNG DUPL", "ACSC"], "{id}");
+        }
+        assert_eq!(resend_summary_without_uetr(id, 20, 11)[1], "ACSC", "{id}");
     }
 }
 
@@ -415,5 +417,5 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
 #[test]
 #[should_panic(expected = "a payment is paid twice")]
 fn an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date() {
-    assert_ne!(resend_summary_without_uetr("E", 20, 9)[0], "ACSC", "a payment is paid twice");
+    assert_ne!(resend_summary_without_uetr("E", 20, 11)[0], "ACSC", "a payment is paid twice");
 }

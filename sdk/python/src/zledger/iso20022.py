@@ -25,7 +25,7 @@ UNRECORDED_CODES = {
 
 @dataclass(frozen=True)
 class TransactionStatus:
-    """The status of one transaction: `ACSC`, `PDNG` or `RJCT`. `PDNG` with a `reason` is no hold."""
+    """A transaction's status: `ACSC`, `PDNG` or `RJCT`. `PDNG` with a `reason` is no hold."""
 
     end_to_end_id: str | None
     uetr: str | None
