@@ -22,3 +22,8 @@ the other is quarantined. If neither is, `waiting_for` names the other side.
 **Cost and limits.** One more small message for each vote request. It is the one that already reported a committed
 configuration, so no format changes. A candidate of release 0.2 or earlier ignores it. A replica stores a commit
 index with its next write, so one that restarts just after the restore's first commit has nothing to report.
+
+**Second fix.** An independent test of the first started the left-out host before the first election. The restored
+replicas elected it and were quarantined, because a restored log counts as committed only up to its last signed head.
+To a candidate with a higher term, a restored voter now reports the end of its backup instead. The test is
+`restored_members_do_not_elect_one_whose_other_restore_lacks_the_end_of_their_backup`.

@@ -21,3 +21,9 @@ The first election after a restore is always marked, whatever the voters' releas
 **Cost.** Every election with an attested voter now holds writes until the other regions answer, for at most 10 s,
 and has the other effects of an unproven one. Before, only those that an attested replica won did.
 A replica that restarts between its attestation and the election must be attested again.
+
+**Second fix.** An independent test of the first found two gaps. An attested empty disk is in term 0, so its notice
+was dropped as malformed, and money was spent twice again. The notice now has the term of the grant, and shares its
+fate. And an attestation erased the stored fact that a disk is behind, so it outlasted a reboot. That is now erased
+only with the lasting proof. The tests are `voter_wait::election_by_an_attested_empty_disk_is_marked`, and
+`disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot` in `replica`.

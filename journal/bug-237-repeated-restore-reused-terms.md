@@ -10,3 +10,8 @@ Different blocks then had the same height and term, by which logs, backups and f
 **Fix.** The first election after a restore always skips a random number of terms, out of about a million.
 
 **Test.** `restore::restores_with_the_same_entry_continue_in_different_terms` in `crates/consensus/tests/group`. No cost.
+
+**A regression.** An independent test found that `check --accept-rollback` then covered no host in a second restore.
+The skipped terms made the first restore's log look like a continuation of the second, as an attestation could
+already. `restore` now compares the term of the log's own restore entry. The test is
+`accepted_rollback_covers_the_blocks_after_an_earlier_restore`.

@@ -23,3 +23,8 @@ does not say whether it precedes or follows a restore. `lost_removals_that_the_r
 is expected to fail.
 
 **Cost.** The record has one more field, which earlier releases ignore.
+
+**Second fix.** An independent test of the first found that the running process kept the lost voters for its own
+campaigns. If it had the longest log, no leader was elected. A member that is proven without a pending attestation now
+ignores the recorded voters, as it already did when it voted. The test is
+`voter_wait::member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration`.

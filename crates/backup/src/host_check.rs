@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use zledger_config::{ListingRecord, ServerConfig, load_signing_keys};
-use zledger_replica::is_restored_between;
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, PublicKey};
 
@@ -50,9 +49,8 @@ fn check_logs(
     let restore_term = clearance.create_entry(archive)?.term;
     // The check's consent does not extend to blocks that the region wrote after it.
     let is_older_than_check = |log: &SurvivingLog| -> Result<bool> {
-        let follows_this_restore =
-            restore_term <= log.end.term && !is_restored_between(restore_term, log.end.term);
-        Ok(!follows_this_restore && log.find_last_time_ms()? <= clearance.get_check_time_ms())
+        Ok(!log.follows_restore(restore_term)
+            && log.find_last_time_ms()? <= clearance.get_check_time_ms())
     };
     let (mut directories, mut messages) = (Vec::new(), Vec::new());
     for log in SurvivingLog::scan_host(disk, &options.config.data_directory)? {

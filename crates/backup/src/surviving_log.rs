@@ -218,6 +218,23 @@ impl SurvivingLog {
         Ok(0)
     }
 
+    /// Returns whether the log continues the restore whose entry has `restore_term`, or one with a
+    /// later check. The log's last term cannot tell, because an election after a restore skips terms.
+    pub fn follows_restore(&self, restore_term: u64) -> bool {
+        let (mut low, mut high) = (1, self.end.height);
+        let find_term = |height| self.salvage.find_intact_entry(height).map_or(0, |(_, term)| term);
+        // Finds the first intact block that has had as many restores.
+        while low < high {
+            let middle = low.midpoint(high);
+            match is_restored_between(find_term(middle), restore_term) {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        restore_term <= self.end.term.min(find_term(low))
+            && !is_restored_between(restore_term, self.end.term)
+    }
+
     fn read_entry(&self, height: u64) -> Result<Option<Entry>> {
         Ok(self.salvage.read_entries(height..height + 1, 0)?.pop())
     }

@@ -160,9 +160,9 @@ impl<L: LogSource> Consensus<L> {
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_behind } => {
                 self.report_log_end(from, last.term);
-                self.report_commit(from);
+                self.report_commit(sender, last);
                 if self.election.is_attested {
-                    self.send(from, Body::Attested);
+                    self.send_before_grant(sender, Body::Attested);
                 }
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
@@ -285,6 +285,11 @@ impl<L: LogSource> Consensus<L> {
         self.rejoin.get_trust()
     }
 
+    /// Returns whether this member is proven, and not only by an attestation that a restart undoes.
+    pub fn has_lasting_proof(&self) -> bool {
+        self.rejoin.has_lasting_proof()
+    }
+
     /// Returns an index at which this member and a leader have committed different entries, which
     /// takes a restore, or more rollbacks than the group tolerates. The member neither replaces nor acknowledges
     /// such an entry. The caller must stop it, and keep its log.
@@ -319,6 +324,13 @@ impl<L: LogSource> Consensus<L> {
     /// Queues a message of the current term.
     fn send(&mut self, recipient: u8, body: Body) {
         self.outbox.push(Outgoing { recipient, term: self.raft.term, body });
+    }
+
+    /// Queues a message in the term of a grant to `candidate`, so that it is dropped only with that.
+    /// This member's own term may be 0, which no message has, or rise before the output.
+    fn send_before_grant(&mut self, candidate: Sender, body: Body) {
+        let term = candidate.term.max(self.raft.term);
+        self.outbox.push(Outgoing { recipient: candidate.member, term, body });
     }
 
     fn take_messages(&mut self) -> Vec<(u8, Message)> {

@@ -225,6 +225,10 @@ impl Rejoin {
         self.trust == Trust::Proven
     }
 
+    pub fn has_lasting_proof(&self) -> bool {
+        self.unattested_trust.unwrap_or(self.trust) == Trust::Proven
+    }
+
     pub fn get_entry_index(&self) -> Option<u64> {
         self.entry_index
     }

@@ -27,13 +27,22 @@ struct ReportedCommit {
 }
 
 impl<L: LogSource> Consensus<L> {
-    /// Must precede the reply to a vote request of `candidate`. A forked one gets the entry that
-    /// contradicts its own, because it cannot compare a later one.
-    pub(super) fn report_commit(&mut self, candidate: u8) {
-        let fork = self.find_reported_commit(candidate).filter(|it| it.is_forked);
-        let index = fork.map_or(self.raft.raft_log.committed, |it| it.position.index);
+    /// Must precede the reply to a vote request of `candidate`, whose log ends at `last`. A forked one
+    /// gets the entry that contradicts its own, because it cannot compare a later one.
+    pub(super) fn report_commit(&mut self, candidate: Sender, last: Position) {
+        let log = &self.raft.raft_log;
+        let index = match self.find_reported_commit(candidate.member).filter(|it| it.is_forked) {
+            Some(fork) => fork.position.index,
+            // Another restore outranks this member's, whose whole backup the operator chose to keep.
+            None if self.ends_with_restore()
+                && last.term > self.get_position(log.last_index()).term =>
+            {
+                log.last_index() - 1
+            }
+            None => log.committed,
+        };
         if self.config.rejoin.is_some() && index > 0 {
-            self.send(candidate, Body::Committed(self.get_position(index)));
+            self.send_before_grant(candidate, Body::Committed(self.get_position(index)));
         }
     }
 

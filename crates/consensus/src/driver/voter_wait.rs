@@ -58,10 +58,11 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Returns the voters that an election without a proven quorum waits for. An old log may lack
-    /// the configuration that added some of them.
+    /// the configuration that added some of them. A proven one lacks it only if a restore gave it up.
     pub(super) fn list_required_voters(&self) -> MemberMask {
         let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
-        match self.config.rejoin.and_then(|it| it.recorded_voters) {
+        let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
+        match recorded.filter(|_| !self.rejoin.has_lasting_proof()) {
             Some(RecordedVoters { min_index, voters }) if index < min_index => {
                 self.active_configuration.get_voters() | voters
             }

@@ -371,3 +371,18 @@ fn restores_with_the_same_entry_continue_in_different_terms() {
         assert_eq!(terms.len(), 10, "{terms:?}");
     }
 }
+
+#[test]
+fn restored_members_do_not_elect_one_whose_other_restore_lacks_the_end_of_their_backup() {
+    let higher_term = FIRST_RESTORE + (1 << 20);
+    for (seed, entry_count) in (0..20).zip([1, 10].repeat(10)) {
+        let terms = [&[1, FIRST_RESTORE][..], &vec![higher_term; entry_count]].concat();
+        let mut disk = create_disk(&terms, DiskOrigin::Existing);
+        disk.hard_state.commit_index = if seed < 10 { 1 } else { terms.len() as u64 };
+        let mut cluster = start_restored_members(&[1, 1, 1, SECOND_RESTORE], disk, seed);
+        cluster.get_member(OTHER_MEMBER).is_unchecked = true;
+        cluster.start_members(&[OTHER_MEMBER]);
+        cluster.assert_leaderless();
+        assert!(matches!(cluster.get_status(0).rejoin_wait, Some(RejoinWait::Restore(_))));
+    }
+}

@@ -225,3 +225,48 @@ fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
     cluster.start_members(&[0, 1]);
     cluster.assert_convergence();
 }
+
+#[test]
+fn election_by_an_attested_empty_disk_is_marked() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+        cluster.crash_members(&[2]);
+        cluster.replace_disk(1, Disk::format(DiskOrigin::Replaced));
+        cluster.crash_members(&[0]);
+        cluster.start_members(&[1]);
+        cluster.get_process(1).consensus.attest_disk();
+        // The attestation must reach the candidate with a grant, and not in a campaign of its own.
+        cluster.start_members(&[0]);
+        cluster.wait_until(|cluster| {
+            for packets in cluster.network.values_mut() {
+                packets.retain(|it| it.from == 0 || it.message.create_abstention(0, 0).is_none());
+            }
+            cluster.find_leader().is_some()
+        });
+        cluster.assert_convergence();
+        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&[0]);
+    let recorded = RecordedVoters { min_index: 1000, voters: (0..4).collect() };
+    cluster.get_member(0).recorded_voters = Some(recorded);
+    cluster.start_members(&[0]);
+    cluster.assert_convergence();
+    cluster.wait_until(|cluster| {
+        if let Some(leader) = cluster.find_leader().filter(|&it| it != 0) {
+            cluster.get_process(leader).consensus.transfer_leadership_to([0].into_iter().collect());
+        }
+        cluster.find_leader() == Some(0)
+    });
+    cluster.assert_convergence();
+    // Only member 0 gets this entry, so no other can win.
+    cluster.cut_power(&[1, 2]);
+    cluster.propose(0, 8).unwrap();
+    cluster.wait_until(|cluster| cluster.find_leader().is_none());
+    cluster.start_members(&[1, 2]);
+    cluster.assert_convergence();
+}

@@ -20,7 +20,8 @@ pub(super) struct DiskState {
 }
 
 impl Node {
-    /// Runs before consensus emits messages, so that none claims a trust that a restart would lose.
+    /// Runs before consensus emits messages, so that none claims a trust that a restart would lose,
+    /// unless it is that of an attestation.
     pub(super) fn poll_disk(&mut self, ports: &impl Ports) -> io::Result<()> {
         let (health, status) = (&self.context.health, self.consensus.get_status());
         health.check_running()?;
@@ -31,7 +32,9 @@ impl Node {
             );
             return Err(create_quarantine_error(QuarantineKind::Divergence, cause));
         }
-        if status.is_proven && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
+        if self.consensus.has_lasting_proof()
+            && !std::mem::replace(&mut self.disk.has_stored_proof, true)
+        {
             health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
         }
         let now_us = ports.now().monotonic_us;

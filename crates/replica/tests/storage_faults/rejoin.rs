@@ -151,3 +151,19 @@ fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election(
         assert_eq!(chain.windows(expected.len()).filter(|window| *window == expected).count(), 1);
     }
 }
+
+#[test]
+fn disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot() {
+    let mut region = Region::create(3, 20);
+    region.kill_all();
+    region.machines[0].disk = MemoryDisk::new();
+    region.format(0, DiskOrigin::Replaced);
+    region.start(0);
+    crate::resumption::attest_disk(&region, 0);
+    region.run_for(3000);
+    assert_waiting(&mut region, 0, "a leader");
+    region.cut_power(0, 0);
+    region.start(0);
+    region.run_for(3000);
+    assert_waiting(&mut region, 0, "0 proven, 0 unverified, 1 behind");
+}

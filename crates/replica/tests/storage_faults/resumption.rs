@@ -61,7 +61,7 @@ fn lose_history() -> Region {
     region
 }
 
-fn attest_disk(region: &Region, index: usize) {
+pub fn attest_disk(region: &Region, index: usize) {
     let (service, reason) = (region.get_service(index), "mistaken".to_owned());
     let incarnation = service.get_incarnation();
     let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };

@@ -196,6 +196,18 @@ async fn accepted_rollback_covers_no_block_from_after_its_check() {
 }
 
 #[tokio::test]
+async fn accepted_rollback_covers_the_blocks_after_an_earlier_restore() {
+    let (cluster, replicas) = lose_other_disks(1).await;
+    for _ in 0..2 {
+        cluster.run_json(&format!("{CHECK} --accept-rollback")).await;
+        restore_single_replica(&cluster).await;
+        assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+        cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+        cluster.kill_replicas(&replicas).await;
+    }
+}
+
+#[tokio::test]
 async fn rollback_is_accepted_for_one_host() {
     let (cluster, replicas) = lose_other_disks(1).await;
     cluster.run_json(CHECK).await;
