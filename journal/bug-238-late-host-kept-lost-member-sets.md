@@ -28,3 +28,7 @@ is expected to fail.
 campaigns. If it had the longest log, no leader was elected. A member that is proven without a pending attestation now
 ignores the recorded voters, as it already did when it voted. The test is
 `voter_wait::member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration`.
+
+The same test found that a set which was kept for the host's key still made it refuse every shorter candidate after
+a power cut. Such a set is now marked as discarded, and only proves the key. The test is
+`host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut`.

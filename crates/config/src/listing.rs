@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_types::encoding::Format;
 use zledger_types::{Administration, EndorsedMemberSet, Genesis, Hash, ReplicaSignature};
 
 use crate::error::ConfigError;
@@ -21,7 +22,8 @@ pub struct ListingRecord {
     pub is_enforced: bool,
     /// The region's member sets from number 1 on.
     pub member_sets: Vec<Arc<EndorsedMemberSet>>,
-    /// The hashes of the sets whose loss the operator has accepted in a restore of this host.
+    /// The hashes of the sets that a restore gave up. `member_sets` keeps those only while nothing
+    /// else lists this replica's key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub discarded_sets: Vec<Hash>,
     /// The listed key's signature of the TLS certificate, which identifies the replica even if the
@@ -45,6 +47,13 @@ impl ListingRecord {
             certificate_signature: None,
             peer_addresses: BTreeMap::new(),
         }))
+    }
+
+    /// Returns `member_sets` up to the first that a restore gave up.
+    pub fn get_surviving_sets(&self) -> &[Arc<EndorsedMemberSet>] {
+        let mut sets = self.member_sets.iter();
+        let count = sets.position(|it| self.discarded_sets.contains(&it.set.compute_hash()));
+        &self.member_sets[..count.unwrap_or(self.member_sets.len())]
     }
 
     /// Replaces the replica's record, atomically and durably.

@@ -147,18 +147,24 @@ impl Authenticator {
         state.membership = membership;
     }
 
-    /// Returns whether the record has sets that `membership` lacks, and is not needed to prove this
-    /// replica's key.
-    pub fn has_dispensable_sets(&self, membership: &Membership) -> bool {
-        let (state, current) = (self.lock_state(), membership.get_current());
-        let listed_key = current.members.get(&self.signer.replica).map(|member| member.key);
-        state.record.member_sets.len() > current.number as usize
-            && state.keys.iter().any(|key| Some(PublicKey::from(key)) == listed_key)
+    /// Returns whether the record has sets that `membership` lacks, and that are not discarded.
+    pub fn has_later_sets(&self, membership: &Membership) -> bool {
+        let (record, count) = (&self.lock_state().record, membership.get_current().number as usize);
+        // The first comparison saves hashing every set at every poll.
+        record.member_sets.len() > count && record.get_surviving_sets().len() > count
     }
 
-    /// Removes the recorded sets after those of `membership`.
-    pub fn truncate_sets(&self, membership: &Membership) {
-        self.lock_state().record.member_sets.truncate(membership.get_current().number as usize);
+    /// Discards the recorded sets after those of `membership`. If only they list this replica's key,
+    /// they stay in its proof.
+    pub fn discard_later_sets(&self, membership: &Membership) {
+        let (State { keys, record, .. }, current) =
+            (&mut *self.lock_state(), membership.get_current());
+        let (count, member) = (current.number as usize, current.members.get(&self.signer.replica));
+        if member.is_some_and(|it| keys.iter().any(|key| PublicKey::from(key) == it.key)) {
+            record.member_sets.truncate(count);
+        }
+        let kept_sets = record.member_sets.iter().skip(count);
+        record.discarded_sets.extend(kept_sets.map(|it| it.set.compute_hash()));
     }
 
     /// Makes what [`Self::apply_state`] added durable. It must precede the erasure of a key.

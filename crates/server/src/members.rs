@@ -230,7 +230,7 @@ impl MemberFollower {
     /// returns whether there were any. Elections would wait for their voters.
     async fn drop_lost_sets(&self) -> bool {
         let has_candidates = |it: &Membership| {
-            self.authenticator.has_dispensable_sets(it) && self.service.is_restored_since(it)
+            self.authenticator.has_later_sets(it) && self.service.is_restored_since(it)
         };
         if !has_candidates(&self.service.get_membership()) || self.service.get_leader().is_none() {
             return false;
@@ -241,7 +241,7 @@ impl MemberFollower {
         let is_lost = has_candidates(&membership);
         if is_lost {
             tracing::warn!("dropped the recorded member sets that the region's restore gave up");
-            self.authenticator.truncate_sets(&membership);
+            self.authenticator.discard_later_sets(&membership);
         }
         is_lost
     }

@@ -63,8 +63,8 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
 
     let transports = process.create_transports(marker_file)?;
     let host = HostMonitor::new(config, transports.wan.clone())?;
-    let recorded_sets = zledger_config::ListingRecord::load(config, &process.genesis)?.member_sets;
-    let recorded_set = recorded_sets.last().map(|it| it.set.clone());
+    let record = zledger_config::ListingRecord::load(config, &process.genesis)?;
+    let recorded_set = record.get_surviving_sets().last().map(|it| it.set.clone());
     let replica = match process.open_replica(marker, recorded_set, transports.ports.clone()) {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),

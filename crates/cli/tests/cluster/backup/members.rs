@@ -133,10 +133,11 @@ async fn backup_whose_keys_are_erased_is_refused() {
 
 fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
     let config = cluster.load_config(replica);
-    ListingRecord::load(&config, &config.load_trust_root().unwrap()).unwrap().member_sets.len()
+    let record = ListingRecord::load(&config, &config.load_trust_root().unwrap()).unwrap();
+    record.get_surviving_sets().len()
 }
 
-/// Runs `commands`, each with the URL of a spare host, and loses their sets in a restore of replicas
+/// Runs `commands`, each with a spare host for `URL`, and loses their sets in a restore of replicas
 /// 1 and 2. Replica 0 has recorded them all, and is stopped. Unless `are_records_kept`, the others
 /// have recorded none, as if they had been down.
 async fn lose_member_sets(
@@ -150,7 +151,8 @@ async fn lose_member_sets(
     back_up(&cluster).await;
     for (command, spare) in commands.iter().zip(&replicas[3..]) {
         let address = cluster.load_config(spare).api_address;
-        cluster.run_json(&format!("admin {command} https://{address}")).await;
+        let command = command.replace("URL", &format!("https://{address}"));
+        cluster.run_json(&format!("admin {command}")).await;
     }
     let set_count = cluster.run_json("admin members sg").await["number"].as_u64().unwrap();
     wait_until("the hosts have recorded the changes", async || {
@@ -178,7 +180,7 @@ async fn lose_member_sets(
 
 #[tokio::test]
 async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
-    let (cluster, replicas) = lose_member_sets(&["add-replica sg"], true).await;
+    let (cluster, replicas) = lose_member_sets(&["add-replica sg URL"], true).await;
     cluster.restart_replicas(&replicas[..1]).await;
     wait_until("the host has dropped the lost sets", async || {
         count_recorded_sets(&cluster, &replicas[0]) == 0
@@ -190,8 +192,26 @@ async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
 }
 
+#[tokio::test]
+async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
+    let (cluster, replicas) = lose_member_sets(&["rotate-key sg 0"], true).await;
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    wait_until("the host has discarded the lost set", async || {
+        count_recorded_sets(&cluster, &replicas[0]) == 0
+    })
+    .await;
+    // Its log is then not the longest.
+    cluster.kill_replicas(&replicas[..1]).await;
+    cluster.open_account("sg:1:2", 8).await;
+    cluster.kill_replicas(&replicas).await;
+    replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    cluster.restart_replicas(&replicas[1..]).await;
+    assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
+}
+
 async fn assert_service_beside_lost_removals(are_records_kept: bool) {
-    let commands = ["replace-replica sg 1", "replace-replica sg 2"];
+    let commands = ["replace-replica sg 1 URL", "replace-replica sg 2 URL"];
     let (cluster, replicas) = lose_member_sets(&commands, are_records_kept).await;
     cluster.controller.restart(&replicas[0]).await.unwrap();
     wait_until("the host runs", async || cluster.get_replica_status(&replicas[0]).await.is_some())
