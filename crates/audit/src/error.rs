@@ -51,6 +51,8 @@ pub enum AuditError {
     MissingPosition,
     #[error("the event at the result's position is neither a request nor a decision")]
     UnexpectedEvent,
+    #[error("the receipt of {0} is about an account of another region")]
+    ForeignAccount(RegionName),
     #[error(transparent)]
     Signature(#[from] SignatureError),
     #[error(transparent)]

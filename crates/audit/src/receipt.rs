@@ -239,6 +239,9 @@ impl Verifier<'_, '_> {
         let (receipt, event) = (own_receipt.iter().chain(shared))
             .find_map(|receipt| Some((receipt, self.find_event(receipt, position)?)))
             .ok_or_else(|| AuditError::MissingReceipt(position.clone()))?;
+        if event.is_foreign_to(receipt.header.region) {
+            return Err(AuditError::ForeignAccount(position.region.clone()));
+        }
         let mut proven = self.describe_event(receipt, event, position)?;
         check_field("id", &result.id.as_deref(), &Some(&proven.id))?;
         if result.content != Content::default() {

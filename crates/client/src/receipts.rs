@@ -76,6 +76,9 @@ impl Verifier {
         if receipts.iter().any(|receipt| receipt.header.region != region) {
             return Err(format!("a receipt is not of region {name}"));
         }
+        if receipts.iter().flat_map(|it| &it.events).any(|it| it.is_foreign_to(region)) {
+            return Err(format!("a receipt of {name} is about an account of another region"));
+        }
         self.refresh_member_sets(client, region).await;
         let mut result = self.verify_signatures(region, &receipts);
         if let Err(ReceiptError::Signature(_)) = result {

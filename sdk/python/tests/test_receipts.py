@@ -11,7 +11,14 @@ import pytest
 from nacl.signing import SigningKey
 
 from zledger import InvalidReceiptError, Outcome, Status, TrustRoot, verify_receipt
-from zledger._encoding import Reader, Tag, compute_range_root, encode_list, hash_value
+from zledger._encoding import (
+    Reader,
+    Tag,
+    compute_range_root,
+    encode_integer,
+    encode_list,
+    hash_value,
+)
 from zledger.events import read_block_time
 from zledger.models import Position
 from zledger.receipts import ProvenEvents, ReceiptFile
@@ -183,3 +190,31 @@ def test_fork_is_followed_unless_only_retired_keys_endorse_it() -> None:
         ledger.trust_root.follow_region("sg", [ledger.endorse_set([0, 1, 2, 3])])
     ledger.trust_root.follow_region("sg", [])
     assert (ledger.is_accepted(0, 0), ledger.is_accepted(3, 13)) == (False, True)
+
+
+@pytest.mark.parametrize(
+    ("signer", "is_decision", "debit", "credit", "error"),
+    [
+        ("sg", False, "sg", "fra", None),
+        ("sg", True, "fra", "sg", None),
+        ("fra", False, "sg", "sg", "not of region sg"),
+        ("fra", True, "sg", "fra", "not of region sg"),
+        ("sg", False, "fra", "sg", "an account of another region"),
+        ("sg", True, "sg", "fra", "an account of another region"),
+    ],
+)
+def test_reply_of_a_region_needs_its_own_receipt_about_its_own_account(
+    signer: str, debit: str, credit: str, error: str | None, *, is_decision: bool
+) -> None:
+    ledger = SigningLedger()
+    get_index = ledger.trust_root.region_names.index
+    accounts = bytes([get_index(debit), 1, get_index(credit), 2])
+    transfer = bytes(16) + accounts + b"\1" + encode_integer(978) + b"\0\0"
+    event = (b"\1\0" if is_decision else b"\0\0") + transfer + b"\0"
+    header = bytes([get_index(signer), 1]) + bytes(32) + b"\1\0\1" + hash_value(Tag.EVENT, event)
+    signature = ledger.sign_digest(0, hash_value(Tag.BLOCK_HEADER, header))
+    receipt = Tag.RECEIPT.encode_prefix() + header + b"\0" + signature + b"\0\1" + event + b"\0"
+    text = base64.b64encode(receipt).decode()
+    assert verify_receipt(text, ledger.trust_root).region == signer
+    with pytest.raises(InvalidReceiptError, match=error) if error else nullcontext():
+        ProvenEvents([text], ledger.trust_root, "sg")

@@ -347,10 +347,10 @@ class Client:
                     region, min(deadline - now, MEMBER_SET_REFRESH_TIMEOUT_SECONDS)
                 )
         try:
-            return ProvenEvents(receipts, self._trust_root)
+            return ProvenEvents(receipts, self._trust_root, region)
         except UnknownKeyError:
             self._fetch_member_sets(region, deadline - time.monotonic())
-        return ProvenEvents(receipts, self._trust_root)
+        return ProvenEvents(receipts, self._trust_root, region)
 
     def _fetch_member_sets(self, region: str, timeout: float) -> None:
         body = self._transport.execute_call(Call(region, "/v1/member-sets"), timeout)

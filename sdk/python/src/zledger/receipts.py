@@ -70,13 +70,22 @@ def _read_header(reader: Reader, trust_root: TrustRoot) -> _Header:
 class ProvenEvents:
     """The events of one reply's receipts."""
 
-    def __init__(self, receipts: Iterable[str | None], trust_root: TrustRoot) -> None:
-        """Verify each of `receipts`."""
-        self._events = {
-            (receipt.region, receipt.height, index): event
-            for receipt in (verify_receipt(text, trust_root) for text in receipts if text)
-            for index, event in enumerate(receipt.events, receipt.first_index)
-        }
+    def __init__(
+        self, receipts: Iterable[str | None], trust_root: TrustRoot, region: str | None = None
+    ) -> None:
+        """Verify each of `receipts`, which must be of `region` if the reply's region is known."""
+        self._events: dict[tuple[str, int, int], Event] = {}
+        for receipt in (verify_receipt(text, trust_root) for text in receipts if text):
+            if region not in (None, receipt.region):
+                raise InvalidReceiptError(
+                    f"a receipt of {receipt.region} is not of region {region}"
+                )
+            for index, event in enumerate(receipt.events, receipt.first_index):
+                if event.is_foreign_to(receipt.region):
+                    raise InvalidReceiptError(
+                        f"a receipt of {receipt.region} is about an account of another region"
+                    )
+                self._events[receipt.region, receipt.height, index] = event
 
     def check_result(
         self, result: Outcome | Transfer, operation: str, fields: Mapping[str, object]
