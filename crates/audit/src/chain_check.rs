@@ -1,4 +1,4 @@
-//! Compares receipts with the present chains. A region that does not answer stops no other's check.
+//! Compares receipts with the present chains. A region that fails stops no other's check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,13 +22,15 @@ pub struct ChainCheck<'a> {
     updated_regions: BTreeMap<RegionId, Remote>,
     /// The regions that did not answer, with the cause. They are not asked again.
     unchecked_regions: BTreeMap<RegionId, String>,
+    /// The first finding of each region's check. Such a region is not asked again either.
+    findings: BTreeMap<RegionId, Finding>,
 }
 
 impl<'a> ChainCheck<'a> {
     /// Returns a check that has asked no region yet. Findings about member sets go to `branches`.
     pub fn new(cluster: &'a Cluster, branches: &'a MemberBranches) -> Self {
-        let (updated_regions, unchecked_regions) = Default::default();
-        Self { cluster, branches, updated_regions, unchecked_regions }
+        let (updated_regions, unchecked_regions, findings) = Default::default();
+        Self { cluster, branches, updated_regions, unchecked_regions, findings }
     }
 
     /// Adds the member sets of every region that answers promptly to the cluster's trust root. One
@@ -74,24 +76,40 @@ impl<'a> ChainCheck<'a> {
 
     /// Checks that the present chain of each receipt's region contains the receipt's block, unless
     /// [`Self::is_checked`] is false for that region afterwards.
-    pub async fn check_receipts(&mut self, receipts: Vec<Receipt>) -> Result<(), Failure> {
+    pub async fn check_receipts(&mut self, receipts: Vec<Receipt>) {
         let mut by_region = BTreeMap::<_, Vec<_>>::new();
         for receipt in receipts {
             by_region.entry(receipt.header.region).or_default().push(Witness::Receipt(receipt));
         }
-        by_region.retain(|region, _| !self.unchecked_regions.contains_key(region));
+        by_region.retain(|region, _| !self.has_failed(*region));
         let checks = by_region.iter().map(|(&region, it)| self.attest_region(region, it));
-        let mut results = by_region.keys().zip(join_all(checks).await);
-        results.try_for_each(|(&region, result)| self.record_result(region, result))
+        for (&region, result) in by_region.keys().zip(join_all(checks).await) {
+            match result {
+                Ok(()) => {}
+                Err(Failure::Finding(finding)) => _ = self.findings.insert(region, *finding),
+                Err(cause) => _ = self.unchecked_regions.insert(region, format!("{cause:#}")),
+            }
+        }
     }
 
-    /// Returns whether the region `name` has answered all that was required of it.
+    /// Returns the findings of [`Self::check_receipts`], by the region whose check they ended.
+    pub fn list_findings(&self) -> BTreeMap<RegionId, Finding> {
+        self.findings.clone()
+    }
+
+    /// Returns whether the check of a region of `reply` has ended in a finding.
+    pub fn has_finding_for(&self, reply: &SavedReply) -> bool {
+        let mut regions = reply.list_regions().flat_map(|it| self.cluster.genesis.find_region(it));
+        regions.any(|it| self.findings.contains_key(&it))
+    }
+
+    /// Returns whether the region `name` has passed every check so far.
     pub fn is_checked(&self, name: &str) -> bool {
         let region = self.cluster.genesis.find_region(name);
-        region.is_some_and(|region| !self.unchecked_regions.contains_key(&region))
+        region.is_some_and(|region| !self.has_failed(region))
     }
 
-    /// Fails if the receipts of a region were not checked.
+    /// Fails if a region did not answer.
     pub fn require_completion(&self) -> anyhow::Result<()> {
         let causes = Vec::from_iter(self.unchecked_regions.values().map(String::as_str));
         ensure!(causes.is_empty(), "some receipts were not checked: {}", causes.join("; "));
@@ -132,13 +150,7 @@ impl<'a> ChainCheck<'a> {
         Ok(())
     }
 
-    fn record_result(
-        &mut self,
-        region: RegionId,
-        result: Result<(), Failure>,
-    ) -> Result<(), Failure> {
-        let Err(Failure::Incomplete(cause)) = result else { return result };
-        self.unchecked_regions.insert(region, format!("{cause:#}"));
-        Ok(())
+    fn has_failed(&self, region: RegionId) -> bool {
+        self.unchecked_regions.contains_key(&region) || self.findings.contains_key(&region)
     }
 }

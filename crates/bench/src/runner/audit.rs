@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use zledger_audit::{
-    ChainCheck, Cluster, Failure, Finding, MemberBranches, ReplayOptions, WatchState,
-    export_history, replay_export, watch_once,
+    ChainCheck, Cluster, Finding, MemberBranches, ReplayOptions, WatchState, export_history,
+    replay_export, watch_once,
 };
 
 use super::Runner;
@@ -135,14 +135,11 @@ impl Runner {
             let saved_count = receipts.len();
             let branches = MemberBranches::default();
             let mut check = ChainCheck::new(&cluster, &branches);
-            match check
-                .check_receipts(receipts)
-                .await
-                .and_then(|()| Ok(check.require_completion()?))
-            {
-                Ok(()) => receipt_count += saved_count,
-                Err(Failure::Finding(finding)) => self.record_finding(*finding),
-                Err(failure) => omission = Some(format!("{failure:#}")),
+            check.check_receipts(receipts).await;
+            match (check.list_findings().pop_first(), check.require_completion()) {
+                (Some((_, finding)), _) => self.record_finding(finding),
+                (None, Ok(())) => receipt_count += saved_count,
+                (None, Err(error)) => omission = Some(format!("{error:#}")),
             }
             omissions.extend(omission.filter(|_| !self.audit.rewritten_regions.contains(&region)));
         }

@@ -1,17 +1,17 @@
 //! `zledger audit verify-receipt`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use futures_util::future::OptionFuture;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 use zledger_audit::{
-    AuditError, ChainCheck, Cluster, Failure, Finding, MemberBranches, ProvenEvent, ReplyVerifier,
+    AuditError, ChainCheck, Cluster, Finding, MemberBranches, ProvenEvent, ReplyVerifier,
     SavedReply, parse_document,
 };
 use zledger_iso20022::SavedReport;
@@ -62,11 +62,25 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         Some(_) => "all are in the present chain".to_owned(),
         None => describe_known_keys(genesis),
     };
-    let verification = verify_file(arguments, genesis, &branches, cluster.as_ref(), output);
-    let (result, mut findings) = (create_runtime()?.block_on(verification), Vec::new());
-    for (region, finding) in branches.list_findings() {
+    let (runtime, input) = (create_runtime()?, open_input(&arguments.file)?);
+    let mut chain = cluster.as_ref().map(|it| runtime.block_on(ChainCheck::start(it, &branches)));
+    let batch = Batch {
+        verifier: ReplyVerifier::new(genesis).with_branches(&branches),
+        genesis,
+        branches: &branches,
+        chain: &mut chain,
+        events: Vec::new(),
+        summary: Summary::default(),
+    };
+    let result = runtime.block_on(verify_file(arguments, input, batch, output));
+    let result = match (result, chain.iter().try_for_each(ChainCheck::require_completion)) {
+        (Err(error), Err(unchecked)) => Err(anyhow!("{error:#}; {unchecked:#}")),
+        (result, completion) => completion.and(result),
+    };
+    let findings = chain.iter().flat_map(ChainCheck::list_findings).chain(branches.list_findings());
+    let (regions, findings): (BTreeSet<_>, Vec<_>) = findings.unzip();
+    for region in regions {
         eprintln!("not verified: the receipts of {}", genesis.get_region_name(region));
-        findings.push(finding);
     }
     match result {
         Ok(_) if !findings.is_empty() => {}
@@ -87,8 +101,7 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
                 )?;
             }
         }
-        Err(Failure::Finding(finding)) => findings.insert(0, *finding),
-        Err(Failure::Incomplete(error)) if findings.is_empty() => return Err(error),
+        Err(error) if findings.is_empty() => return Err(error),
         Err(error) => eprintln!("error: {}", escape_value(&format!("{error:#}"))),
     }
     if arguments.json && !findings.is_empty() {
@@ -137,38 +150,47 @@ struct Summary {
     is_status_report: bool,
 }
 
-struct Batch<'a> {
+struct Batch<'a, 'c> {
     verifier: ReplyVerifier<'a>,
     genesis: &'a Genesis,
     branches: &'a MemberBranches,
-    chain: Option<ChainCheck<'a>>,
+    chain: &'a mut Option<ChainCheck<'c>>,
     /// Results that are valid offline, and are printed once the chain is known to contain them.
     events: Vec<ProvenEvent>,
     summary: Summary,
 }
 
-impl Batch<'_> {
-    /// Returns `None` if the keys of the reply's region did not arrive.
-    async fn verify_reply(&mut self, json: &[u8]) -> Result<Option<Vec<ProvenEvent>>, Failure> {
+impl Batch<'_, '_> {
+    /// Returns `None` if the keys of the reply's region did not arrive, or a finding explains them.
+    async fn verify_reply(&mut self, json: &[u8]) -> Result<Option<Vec<ProvenEvent>>> {
         let reply: SavedReply = parse_document(json).context("expected a JSON reply")?;
         if let Some(chain) = &mut self.chain
             && !chain.fetch_member_sets(&reply).await
         {
             return Ok(None);
         }
-        let events =
-            self.verifier.verify_reply(&reply).map_err(|error| {
-                match find_offline_hint(&error).filter(|_| self.chain.is_none()) {
-                    Some(hint) => anyhow!("{error}. {hint}"),
-                    None => error.into(),
-                }
-            })?;
+        let result = self.verifier.verify_reply(&reply);
+        // A region that has lost a block can have retired the key of its receipt since.
+        if let (Err(error), Some(chain)) = (&result, &mut self.chain)
+            && let AuditError::RetiredKey(_) = get_root_cause(error)
+        {
+            chain.check_receipts(self.verifier.take_new_receipts()).await;
+            if chain.has_finding_for(&reply) {
+                return Ok(None);
+            }
+        }
+        let events = result.map_err(|error| {
+            match find_offline_hint(&error).filter(|_| self.chain.is_none()) {
+                Some(hint) => anyhow!("{error}. {hint}"),
+                None => error.into(),
+            }
+        })?;
         self.summary.unrecorded_count += reply.count_results() - events.len();
         Ok(Some(events))
     }
 
     /// Adds the next reply, and returns `false` at the end of `input`.
-    async fn add_reply(&mut self, input: &mut impl BufRead) -> Result<bool, Failure> {
+    async fn add_reply(&mut self, input: &mut impl BufRead) -> Result<bool> {
         if skip_white_space(input)?.is_none() {
             return Ok(false);
         }
@@ -182,24 +204,24 @@ impl Batch<'_> {
     }
 
     /// Adds all of `input`, which is a pacs.002.
-    async fn add_status_report(&mut self, input: impl Read) -> Result<(), Failure> {
+    async fn add_status_report(&mut self, input: impl Read) -> Result<()> {
         let report = SavedReport::parse(&read_document(input)?).context("expected a pacs.002")?;
-        let reply = report.summary.to_batch_reply().map_err(anyhow::Error::from)?;
+        let reply = report.summary.to_batch_reply()?;
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());
         };
         let transfers = events.iter().map(|event| event.transfer.as_ref());
-        let ids = report.check_transfers(transfers, self.genesis).map_err(anyhow::Error::from)?;
+        let ids = report.check_transfers(transfers, self.genesis)?;
         events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);
         self.summary.unrecorded_count += report.summary.transactions.len() - events.len();
         self.events.extend(events);
         Ok(())
     }
 
-    async fn flush(&mut self, json: bool, output: &mut impl Write) -> Result<(), Failure> {
+    async fn flush(&mut self, json: bool, output: &mut impl Write) -> Result<()> {
         let receipts = self.verifier.take_new_receipts();
         if let Some(chain) = &mut self.chain {
-            chain.check_receipts(receipts).await?;
+            chain.check_receipts(receipts).await;
             self.events.retain(|event| chain.is_checked(&event.position.region));
         }
         for region in self.branches.list_findings().into_keys() {
@@ -209,9 +231,7 @@ impl Batch<'_> {
         self.summary.result_count += self.events.len();
         for event in self.events.drain(..) {
             match json {
-                true => {
-                    writeln!(output, "{}", serde_json::to_string(&event).map_err(io::Error::from)?)?
-                }
+                true => writeln!(output, "{}", serde_json::to_string(&event)?)?,
                 false => writeln!(output, "{event}")?,
             }
         }
@@ -219,9 +239,15 @@ impl Batch<'_> {
     }
 }
 
-fn find_offline_hint(error: &AuditError) -> Option<&'static str> {
+fn get_root_cause(error: &AuditError) -> &AuditError {
     match error {
-        AuditError::BatchResult { cause, .. } => find_offline_hint(cause),
+        AuditError::BatchResult { cause, .. } => get_root_cause(cause),
+        _ => error,
+    }
+}
+
+fn find_offline_hint(error: &AuditError) -> Option<&'static str> {
+    match get_root_cause(error) {
         AuditError::Receipt(ReceiptError::Signature(_)) => Some(MEMBER_SETS_HINT),
         AuditError::RetiredKey(_) => Some(RETIRED_KEY_HINT),
         _ => None,
@@ -241,42 +267,26 @@ fn skip_white_space(input: &mut impl BufRead) -> io::Result<Option<u8>> {
 
 async fn verify_file(
     arguments: &Arguments,
-    genesis: &Genesis,
-    branches: &MemberBranches,
-    cluster: Option<&Cluster>,
+    mut input: impl BufRead,
+    mut batch: Batch<'_, '_>,
     output: &mut impl Write,
-) -> Result<Summary, Failure> {
-    let (name, mut input) = (arguments.file.display(), open_input(&arguments.file)?);
+) -> Result<Summary> {
+    let name = arguments.file.display();
     let first_byte =
         skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
-    let is_status_report = first_byte == b'<';
-    let mut batch = Batch {
-        verifier: ReplyVerifier::new(genesis).with_branches(branches),
-        genesis,
-        branches,
-        chain: OptionFuture::from(cluster.map(|it| ChainCheck::start(it, branches))).await,
-        events: Vec::new(),
-        summary: Summary { is_status_report, ..Summary::default() },
-    };
+    batch.summary.is_status_report = first_byte == b'<';
     for number in 1_u64.. {
-        let has_more = match is_status_report {
+        let has_more = match batch.summary.is_status_report {
             true => batch.add_status_report(&mut input).await.map(|()| false),
             false => batch.add_reply(&mut input).await,
         };
-        let has_more = match has_more {
-            Err(Failure::Incomplete(error)) => {
-                Err(error.context(format!("reply {number} in {name}")))
-            }
-            result => Ok(result?),
-        };
-        // A finding about the receipts so far takes precedence over an invalid reply.
+        // The receipts before an invalid reply can have a finding.
         if !matches!(has_more, Ok(true)) || batch.events.len() >= BATCH_RESULT_COUNT {
             batch.flush(arguments.json, output).await?;
         }
-        if !has_more? {
+        if !has_more.with_context(|| format!("stopped at reply {number} in {name}"))? {
             break;
         }
     }
-    batch.chain.iter().try_for_each(ChainCheck::require_completion)?;
     Ok(batch.summary)
 }

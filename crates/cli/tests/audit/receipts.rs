@@ -375,3 +375,66 @@ fn saved_member_sets_of_both_sides_of_a_fork_prove_it_and_identify_the_lost_rece
     run.expect_findings(&["sg"], "fork", "two different successors");
     assert!(run.stdout.contains("fra:1:1") && !run.stdout.contains("sg:1:1"), "{run:?}");
 }
+
+#[test]
+fn lost_receipt_of_one_region_does_not_stop_the_check_of_the_others() {
+    for retires_key in [false, true] {
+        let (servers, mut chains) = (start_with_receipts(), execute_rounds(4));
+        save_reply(&servers, "fra", 6);
+        save_reply(&servers, "va", 6);
+        if retires_key {
+            chains[0].rotate_keys(16);
+        }
+        servers.serve_chains(&chains[..2]);
+        let run = verify_receipts(&servers, "");
+        run.expect_mixed_findings(&["fra rollback", "sg rollback"]);
+        let counts = ["sg:1:1", "fra:1:1", "va:1:1"].map(|it| {
+            run.stdout
+                .lines()
+                .filter(|line| line.contains("operation") && line.contains(it))
+                .count()
+        });
+        assert_eq!(counts, [0, 0, 1], "{run:?}");
+        for name in ["sg", "fra"] {
+            assert!(
+                run.stderr.contains(&format!("not verified: the receipts of {name}")),
+                "{run:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn finding_does_not_hide_an_unreachable_region_or_an_invalid_reply() {
+    let servers = start_with_receipts();
+    save_reply(&servers, "fra", 6);
+    servers.serve_chains(&execute_rounds(5)[..1]);
+    servers.edit_region(FRA, |served| served.has_quorum = false);
+    let run = verify_receipts(&servers, "--timeout 3");
+    assert!(run.status == 3 && run.stderr.contains("region fra did not answer"), "{run:?}");
+
+    let replies = std::fs::read_to_string(servers.get_path("replies")).unwrap();
+    std::fs::write(servers.get_path("replies"), replies + "{}").unwrap();
+    let run = verify_receipts(&servers, "--timeout 3");
+    assert!(run.status == 3 && run.stderr.contains("region fra did not answer"), "{run:?}");
+    assert!(run.stderr.contains("stopped at reply 12"), "{run:?}");
+}
+
+/// `fra` signs a block with a transfer between two accounts of `sg`.
+#[test]
+fn region_cannot_vouch_for_the_accounts_of_another() {
+    let (mut chains, id) = (execute_rounds(2), create_id(2, 0));
+    let (block_index, index) = chains[0].find_transfer(id);
+    chains[1].blocks[block_index].events[index] =
+        chains[0].blocks[block_index].events[index].clone();
+    chains[1].rehash_blocks();
+    let servers = Servers::start(chains);
+    let client = servers.create_client();
+    let error = servers.runtime.block_on(client.get_transfer("fra", id.into(), None)).unwrap_err();
+    assert!(error.to_string().contains("an account of another region"), "{error}");
+
+    let path = format!("/v1/transfers/{id}");
+    let reply = client.send_raw_request("fra", zledger_client::Method::GET, &path, "");
+    std::fs::write(servers.get_path("replies"), servers.runtime.block_on(reply).unwrap()).unwrap();
+    verify_receipts(&servers, "").expect_error("an account of another region");
+}
