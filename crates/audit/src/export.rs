@@ -6,6 +6,7 @@
 //! A finding can be permanent, so it ends only the export of its own region.
 
 mod manifest;
+mod start_statements;
 
 use std::cell::RefCell;
 use std::path::Path;
@@ -17,11 +18,12 @@ use zledger_types::{AuditTree, RegionId, SignedStatement};
 
 pub(crate) use self::manifest::get_blocks_path;
 pub use self::manifest::{Manifest, Omission, RegionExport};
+pub(crate) use self::start_statements::StartStatements;
 use crate::finding::merge_finding;
 use crate::readable::encode_base64;
 use crate::record_file::{RecordFile, lock_directory};
 use crate::remote::Remote;
-use crate::{Cluster, Failure, Finding, Witness};
+use crate::{Challenge, Cluster, Failure, Finding, Witness};
 
 /// An interrupted export repeats at most this much work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -81,9 +83,10 @@ impl Exporter<'_> {
                 }
             }
         }
-        let statements = self.attest_regions(&previous).await?;
+        let (starts, statements) = self.attest_regions(&previous).await?;
         // A wrong trust root causes this, and must not leave a manifest of its ledger.
         ensure!(!statements.is_empty(), "no region was exported");
+        starts.save(self.directory)?;
         self.manifest.borrow().save(progress_path)?;
         let heights = Vec::from_iter(self.manifest.borrow().regions.iter().map(|it| it.height));
         let count_missing = |it: &SignedStatement| {
@@ -156,19 +159,26 @@ impl Exporter<'_> {
     }
 
     /// Returns a statement of each region that is not omitted, and puts them in the manifest. Each
-    /// extends the region's `previous` one, if there is one.
+    /// extends the region's `previous` one, if there is one, and is signed after the start statements.
     async fn attest_regions(
         &self,
         previous: &[Option<SignedStatement>],
-    ) -> Result<Vec<SignedStatement>> {
+    ) -> Result<(StartStatements, Vec<SignedStatement>)> {
         let genesis = self.cluster.genesis();
-        let attest_region = async |region: RegionId, known: &[Option<SignedStatement>]| {
+        let attest_region = async |region: RegionId,
+                                   known: &[Option<SignedStatement>],
+                                   challenge: Option<Challenge>| {
             let witness = known[region.index()].map(Witness::Statement);
-            let result = self.cluster.get_region(region).attest(witness.as_slice()).await;
-            self.explain_failure(region, result).await
+            let challenge = challenge.unwrap_or_else(|| Challenge::new(witness.as_slice()));
+            let remote = self.cluster.get_region(region);
+            self.explain_failure(region, remote.attest_with(challenge, witness.as_slice()).await)
+                .await
         };
-        let starts = self.run_step(async |it| attest_region(it, previous).await).await?;
-        let statements = self.run_step(async |it| attest_region(it, &starts).await).await?;
+        let starts = self.run_step(async |it| attest_region(it, previous, None).await).await?;
+        let all_starts = StartStatements(starts.iter().flatten().copied().collect());
+        let challenge = Some(all_starts.create_challenge());
+        let statements =
+            self.run_step(async |it| attest_region(it, &starts, challenge.clone()).await).await?;
         let merge_member_sets = async |region| {
             let result = self.cluster.get_region(region).merge_member_sets().await;
             self.explain_failure(region, result).await
@@ -190,7 +200,7 @@ impl Exporter<'_> {
         };
         let statements = self.run_step(record_statement).await?;
         self.manifest.borrow_mut().member_sets = crate::members::encode_member_sets(genesis);
-        Ok(statements.into_iter().flatten().collect())
+        Ok((all_starts, statements.into_iter().flatten().collect()))
     }
 
     async fn export_region(

@@ -42,7 +42,15 @@ impl Remote {
     /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
     /// this region.
     pub async fn attest(&self, witnesses: &[Witness]) -> Result<SignedStatement, Failure> {
-        let challenge = Challenge::new(witnesses);
+        self.attest_with(Challenge::new(witnesses), witnesses).await
+    }
+
+    /// Like [`Self::attest`], with a `challenge` that is bound to `witnesses` and possibly to more.
+    pub async fn attest_with(
+        &self,
+        challenge: Challenge,
+        witnesses: &[Witness],
+    ) -> Result<SignedStatement, Failure> {
         let statement = self.read_statement(challenge.compute_hash()).await?;
         let get_size = |tree| statement.statement.get_tree(tree).size;
         if let Some(witness) = witnesses.iter().find(|it| find_shorter_tree(it, get_size).is_some())

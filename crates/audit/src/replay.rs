@@ -31,7 +31,7 @@ use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
 pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
 use self::region::RegionReplay;
-use crate::export::get_blocks_path;
+use crate::export::{StartStatements, get_blocks_path};
 use crate::finding::merge_finding;
 use crate::members::find_fork;
 use crate::readable::get_region_name;
@@ -149,12 +149,22 @@ pub fn replay_export(
     };
     let mut report =
         ReplayReport { ledger: genesis.id(), has_unfinished_extension, ..Default::default() };
-    let (mut regions, error) = run_checks(statements, replay_region, &mut report.findings);
+    let (mut regions, error) = run_checks(statements.clone(), replay_region, &mut report.findings);
     let is_resumable = error.is_some();
     record_error(error, "some blocks", &mut report)?;
     let forked_regions = merge_member_sets(genesis, &regions, &mut report.findings)?;
-    regions.retain(|it| check_current_key(genesis, it, &mut report.unchecked));
-    let checks = CrossChecks { genesis, manifest: &manifest, regions: &regions, forked_regions };
+    for signed in
+        statements.iter().filter(|it| !check_current_key(genesis, it, &mut report.unchecked))
+    {
+        let region = signed.statement.region;
+        regions.retain(|it| it.state.machine.region != region);
+        report.findings.retain(|it| {
+            it.kind != FindingKind::RuleViolation || !it.accuses_region(genesis, region)
+        });
+    }
+    let starts = StartStatements::load(directory);
+    let checks =
+        CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions };
     // Evidence comes first, because it explains what the other regions have recorded.
     let (proven, unproven): (Vec<_>, Vec<_>) =
         omissions.into_iter().partition(|(_, it)| it.evidence.is_some());
@@ -235,16 +245,16 @@ fn merge_member_sets(
     Ok(forked_regions)
 }
 
-/// Verifies the statement of `replay` again, with the member sets in the blocks. The manifest is not
+/// Verifies `signed` again, with the member sets in the blocks. The manifest is not
 /// signed, so it can omit the set that retires the key. Whoever kept that key can sign any blocks,
 /// so they neither accuse the region nor count as its history.
 fn check_current_key(
     genesis: &Genesis,
-    replay: &RegionReplay,
+    signed: &SignedStatement,
     unchecked: &mut Vec<String>,
 ) -> bool {
     let (is_current, name) =
-        (replay.statement.verify(genesis).is_ok(), &replay.state.export.region);
+        (signed.verify(genesis).is_ok(), get_region_name(genesis, signed.statement.region));
     if !is_current {
         unchecked.push(format!(
             "whether the blocks are authentic: the statement of {name} is signed with a retired key"
@@ -283,6 +293,9 @@ fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()>
         run_checks(pairs, |(from, to)| checks.check_channel(from, to), &mut channel_findings);
     report.channels = channels;
     compare_checkpoints(&checks, &trusted, channel_findings.is_empty(), report)?;
+    for finding in &mut report.findings {
+        checks.withdraw_unproven_rollback(finding)?;
+    }
     channel_findings
         .into_iter()
         .chain(unproven)

@@ -8,6 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
+use zledger_merkle::Frontier;
+use zledger_types::encoding::Format;
 use zledger_types::{
     AuditTree, CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead,
 };
@@ -15,6 +17,7 @@ use zledger_types::{
 use super::forks::prove_fork;
 use super::region::RegionReplay;
 use crate::checkpoints::{CheckpointChain, HeadFaults};
+use crate::export::StartStatements;
 use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
@@ -42,6 +45,7 @@ pub struct ChannelReport {
 pub struct CrossChecks<'a> {
     pub genesis: &'a Genesis,
     pub manifest: &'a Manifest,
+    pub starts: StartStatements,
     /// The regions whose blocks have passed by themselves.
     pub regions: &'a [RegionReplay],
     /// The regions with two chains of member sets, of which `genesis` has one.
@@ -112,6 +116,47 @@ impl CrossChecks<'_> {
             }
         }
         result
+    }
+
+    /// Removes the region from a rollback that rests on nothing but the manifest's `start_height`s.
+    /// A part of an earlier export looks the same.
+    pub fn withdraw_unproven_rollback(&self, finding: &mut Finding) -> io::Result<()> {
+        let region = finding.region.as_deref().and_then(|it| self.genesis.find_region(it));
+        if let Some(replay) = region.and_then(|it| self.find_replay(it))
+            && finding.kind == FindingKind::Rollback
+            && finding.evidence.is_none()
+            && !self.is_signed_after_starts(replay)?
+        {
+            let name = &replay.state.export.region;
+            let detail = format!(
+                "the export of {name} may be older than the others, because no signature shows \
+                 their order; export again. {}",
+                finding.detail
+            );
+            *finding = Finding::unattributed(FindingKind::Rollback, detail);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the nonce of the statement of `origin` is a hash over each other region's
+    /// blocks up to its `start_height`, which therefore existed before.
+    fn is_signed_after_starts(&self, origin: &RegionReplay) -> io::Result<bool> {
+        if origin.statement.statement.nonce != self.starts.create_challenge().compute_hash() {
+            return Ok(false);
+        }
+        for RegionReplay { state, spill, .. } in self.regions {
+            if state.machine.region == origin.state.machine.region {
+                continue;
+            }
+            let mut headers = Frontier::default();
+            for index in 0..state.export.start_height.min(state.export.height) {
+                headers.push(spill.read_block_hashes(index)?.header);
+            }
+            if !self.starts.contains_tree(headers.head()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {

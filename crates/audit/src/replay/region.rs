@@ -6,8 +6,9 @@ use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use zledger_merkle::Frontier;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedStatement, Statement};
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedStatement};
 
 use super::accounts::Account;
 use super::authenticator::{Authenticator, StateKey};
@@ -95,8 +96,24 @@ impl RegionReplay {
         })
     }
 
-    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
+    /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
+    /// is always in blocks that the statement covers.
     pub fn run(
+        &mut self,
+        genesis: &Genesis,
+        file: &RecordFile,
+        options: &ReplayOptions,
+        report_bytes: impl Fn(u64) -> ControlFlow<()>,
+    ) -> Result<(), Fault> {
+        let result = self.apply_pages(genesis, file, options, &report_bytes);
+        if let Err(Fault::Rule(_)) = result {
+            self.require_signed(&hash_headers(file, options, || report_bytes(0))?)?;
+        }
+        result?;
+        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
+    }
+
+    fn apply_pages(
         &mut self,
         genesis: &Genesis,
         file: &RecordFile,
@@ -122,20 +139,24 @@ impl RegionReplay {
                 }
             }
             Ok(())
-        })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
+        })
+    }
+
+    fn require_signed(&self, headers: &Frontier) -> Result<(), Fault> {
+        let (actual, expected) = (headers.head(), self.statement.statement.blocks);
+        if actual == expected {
+            return Ok(());
+        }
+        Err(Fault::Hash(format!(
+            "the {} exported blocks are not the {} that the region signed",
+            actual.size, expected.size
+        )))
     }
 
     fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
-        let (machine, Statement { blocks, checkpoints, .. }) =
-            (&mut self.state.machine, self.statement.statement);
-        if machine.headers.head() != blocks {
-            return Err(Fault::Hash(format!(
-                "the {} exported blocks are not the {} that the region signed",
-                machine.headers.size(),
-                blocks.size
-            )));
-        }
+        self.require_signed(&self.state.machine.headers)?;
+        let (machine, checkpoints) =
+            (&mut self.state.machine, self.statement.statement.checkpoints);
         require_rule(machine.global_log.tree.head() == checkpoints, || {
             "the checkpoints that the blocks commit are not those that the region signed".into()
         })?;
@@ -179,6 +200,24 @@ impl RegionReplay {
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
+}
+
+/// Returns the tree of all headers in `file`, and verifies their events. Stops if `poll` breaks.
+fn hash_headers(
+    file: &RecordFile,
+    options: &ReplayOptions,
+    poll: impl Fn() -> ControlFlow<()>,
+) -> Result<Frontier, Fault> {
+    std::thread::scope(|scope| {
+        let mut headers = Frontier::default();
+        for page in read_pages(scope, file, 0, options.hash_thread_count.get()) {
+            page?.blocks.iter().for_each(|it| headers.push(it.header.compute_hash()));
+            if poll().is_break() {
+                return Err(Fault::Interrupted);
+            }
+        }
+        Ok(headers)
+    })
 }
 
 /// A directory that came with the export can link to files that must not be truncated.

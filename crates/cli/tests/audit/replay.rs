@@ -203,12 +203,7 @@ fn time_that_goes_back_without_a_recorded_reset_is_detected() {
 #[test]
 fn overdraft_with_valid_hashes_is_detected() {
     let mut chains = execute_rounds(8);
-    let (block_index, index) = chains[0].find_transfer(create_id(5, 2));
-    let Event::Request { outcome, .. } = &mut chains[0].blocks[block_index].events[index] else {
-        panic!()
-    };
-    *outcome = Outcome::Settled;
-    chains[0].rehash_blocks();
+    insert_overdraft(&mut chains[0]);
     export_and_replay(chains).expect_findings(
         &["sg"],
         "rule_violation",
@@ -671,4 +666,66 @@ fn unreadable_region_is_listed_next_to_a_finding() {
     assert_eq!(run.status, 3, "{run:?}");
     assert!(run.stdout.contains("va.blocks: the file has 5 bytes"), "{run:?}");
     assert!(run.stdout.contains("not checked: the blocks, heads and channels of va"), "{run:?}");
+}
+
+/// Makes a transfer of `sg` overdraw its account, in blocks with consistent hashes.
+fn insert_overdraft(chain: &mut Chain) {
+    let (block_index, index) = chain.find_transfer(create_id(5, 2));
+    let Event::Request { outcome, .. } = &mut chain.blocks[block_index].events[index] else {
+        panic!()
+    };
+    *outcome = Outcome::Settled;
+    chain.rehash_blocks();
+}
+
+#[test]
+fn broken_rule_in_blocks_that_the_region_did_not_sign_is_a_hash_mismatch() {
+    let edits: [fn(&mut Chain); 2] = [insert_overdraft, |it| it.blocks[9].header.time_ms = 0];
+    for edit in edits {
+        let servers = Servers::start(execute_rounds(8));
+        edit(&mut servers.lock_replica(SG, 2).chain);
+        servers.run_audit(EXPORT).expect_success();
+        servers.run_audit(REPLAY).expect_findings(
+            &["sg"],
+            "hash_mismatch",
+            "that the region signed",
+        );
+    }
+}
+
+#[test]
+fn broken_rule_under_a_retired_key_accuses_no_region() {
+    let endorsed = execute_rounds(1)[0].retire_keys(2);
+    let mut chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if (region, round) == (FRA, 8) && !block.requests.is_empty() {
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
+        }
+    });
+    insert_overdraft(&mut chains[0]);
+    export_and_replay(chains).expect_error("the statement of sg is signed with a retired key");
+}
+
+#[test]
+fn part_of_an_earlier_export_does_not_accuse_its_region_of_a_rollback() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    let read_file = |name: &str| std::fs::read(servers.get_path(name)).unwrap_or_default();
+    let [manifest, blocks, starts] = ["manifest.json", "sg.blocks", "start-statements.json"]
+        .map(|name| read_file(&format!("export/{name}")));
+    servers.serve_chains(&execute_rounds(8));
+    servers.run_audit(EXPORT).expect_success();
+    edit_file(&servers, "export/sg.blocks", |bytes| *bytes = blocks);
+    edit_file(&servers, "export/manifest.json", |bytes| {
+        let mut edited: Value = serde_json::from_slice(bytes).unwrap();
+        edited["regions"][0] =
+            serde_json::from_slice::<Value>(&manifest).unwrap()["regions"][0].take();
+        *bytes = edited.to_string().into();
+    });
+    let expect_no_accusation =
+        || servers.run_audit(REPLAY).expect_unattributed(1, "rollback", "the export of sg");
+    expect_no_accusation();
+    edit_file(&servers, "export/start-statements.json", |bytes| *bytes = starts);
+    expect_no_accusation();
+    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
+    expect_no_accusation();
 }
