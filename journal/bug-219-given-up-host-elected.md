@@ -12,11 +12,11 @@ half of the time. Ordering restores by time would not do: the first can also sta
 in it, and two false attestations have the same effect without any.
 
 **Fix.** A voter reports its last committed entry before it answers a vote request, and a candidate that lacks it
-ignores the grant. In one history, a candidate that gets a grant always has that entry. Members whose committed
-entries contradict each other do not wait for each other after a power cut, so the side that is a quorum leads, and
-the other is quarantined. If neither is, `waiting_for` names the other side.
+ignores the grant. In one history, a candidate that gets a grant always has that entry. After a power cut,
+members whose committed entries contradict each other elect no leader until one side is attested, and `waiting_for`
+names the other side.
 
-**Tests.** The three of `restore` in `crates/consensus/tests/group` whose names have
+**Tests.** The two of `restore` in `crates/consensus/tests/group` whose names have
 `a_second_restore_gave_up`.
 
 **Cost and limits.** One more small message for each vote request. It is the one that already reported a committed
@@ -27,3 +27,8 @@ index with its next write, so one that restarts just after the restore's first c
 replicas elected it and were quarantined, because a restored log counts as committed only up to its last signed head.
 To a candidate with a higher term, a restored voter now reports the end of its backup instead. The test is
 `restored_members_do_not_elect_one_whose_other_restore_lacks_the_end_of_their_backup`.
+
+**A regression.** The first fix did not wait for a contradicting voter, so that a side that was a quorum would resume
+by itself. The same test made the given-up hosts a quorum of a lost member set. They elected a leader, and the
+restored region's transfers were lost. That shortcut is removed. A power cut beside a given-up host now needs
+attestations, as it does while that host is down or quarantined.

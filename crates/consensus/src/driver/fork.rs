@@ -5,8 +5,8 @@
 //! elect it on its return, and discard all that the group has committed since. So a voter reports its
 //! last committed entry before it answers, and a candidate that lacks the entry ignores the grant.
 //!
-//! A member whose committed entries contradict a candidate's is *forked*. Like one that is behind, it
-//! is not waited for, so the side that is a quorum by itself elects a leader.
+//! A member whose committed entries contradict a candidate's is *forked*. An election without a
+//! proven quorum still waits for it, because each side may be a quorum of its own configuration.
 
 use std::collections::BTreeMap;
 
@@ -64,7 +64,7 @@ impl<L: LogSource> Consensus<L> {
         reported.is_some_and(|it| self.get_position(it.position.index) != it.position)
     }
 
-    pub(super) fn is_forked(&self, member: u8) -> bool {
+    fn is_forked(&self, member: u8) -> bool {
         self.find_reported_commit(member).is_some_and(|it| it.is_forked)
     }
 

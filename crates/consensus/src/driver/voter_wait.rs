@@ -42,9 +42,7 @@ impl<L: LogSource> Consensus<L> {
             return Some(if is_attested { PreVoteQuorum::Attested } else { PreVoteQuorum::Proven });
         }
         let is_unanimous = self.list_required_voters().iter().all(|voter| {
-            get_trust(voter).is_some()
-                || self.get_reachable_trust(voter) == Some(Trust::Behind)
-                || self.is_forked(voter)
+            get_trust(voter).is_some() || self.get_reachable_trust(voter) == Some(Trust::Behind)
         });
         let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
         (is_complete && self.count_missing(get_trust) == 0).then_some(PreVoteQuorum::AllVoters)

@@ -332,26 +332,22 @@ fn member_that_a_second_restore_gave_up_does_not_lead_with_its_higher_term() {
     }
 }
 
+/// Each side could be a quorum of its own configuration, so only the operator can choose.
 #[test]
-fn quorum_resumes_after_a_power_cut_beside_a_member_that_a_second_restore_gave_up() {
-    for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(5)) {
-        let mut cluster = start_after_second_restore(5, chain, seed);
-        cluster.cut_power(&cluster.list_members());
-        assert_conflict_on_return(cluster);
-    }
-}
-
-#[test]
-fn members_without_a_quorum_name_the_one_that_a_second_restore_gave_up() {
-    for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(5)) {
-        let mut cluster = start_after_second_restore(3, chain, seed);
-        cluster.cut_power(&cluster.list_members());
-        cluster.start_members(&cluster.list_members());
-        cluster.assert_leaderless();
-        let expected = RejoinWait::Fork([0].into_iter().collect());
-        assert_eq!(cluster.get_status(1).rejoin_wait, Some(expected));
-        (1..3).for_each(|member| cluster.get_process(member).consensus.attest_disk());
-        assert_conflict_on_return(cluster);
+fn power_cut_beside_a_member_that_a_second_restore_gave_up_needs_attestations() {
+    for member_count in [3, 5] {
+        for (seed, chain) in (0..).zip(LOST_CHAINS.repeat(5)) {
+            let mut cluster = start_after_second_restore(member_count, chain, seed);
+            cluster.cut_power(&cluster.list_members());
+            cluster.start_members(&cluster.list_members());
+            cluster.assert_leaderless();
+            let expected = RejoinWait::Fork([0].into_iter().collect());
+            assert_eq!(cluster.get_status(1).rejoin_wait, Some(expected));
+            for member in 1..=member_count / 2 + 1 {
+                cluster.get_process(member).consensus.attest_disk();
+            }
+            assert_conflict_on_return(cluster);
+        }
     }
 }
 
