@@ -357,6 +357,7 @@ class Client:
         reply = _parse_document(body, MemberSets)
         # Saved first, because other threads keep receipts as soon as the keys are known.
         if self._receipt_file:
+            self._trust_root.verify_member_sets(reply.sets)
             self._receipt_file.save_member_sets(region, reply.number, body)
         self._trust_root.follow_region(region, reply.sets)
 

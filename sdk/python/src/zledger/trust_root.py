@@ -99,6 +99,7 @@ class TrustRoot:
 
     def __init__(self, document: bytes) -> None:
         """Parse the contents of the file."""
+        self._document = document
         genesis = _Genesis.model_validate_json(document)
         self.ledger_id = hash_value(Tag.GENESIS, genesis.encode_fields(), genesis.version)
         self.region_names = [region.name for region in genesis.regions]
@@ -119,6 +120,10 @@ class TrustRoot:
         for endorsed in map(self._decode_set, sets):
             with self._lock.get_value():
                 self._append_set(self._chains[endorsed.member_set.region], *endorsed)
+
+    def verify_member_sets(self, sets: Iterable[str]) -> None:
+        """Check that `sets` are valid chains from the first sets, and add none of them."""
+        TrustRoot(self._document).add_member_sets(sets)
 
     def follow_region(self, region: str, sets: Iterable[str]) -> None:
         """Verify and add those of `sets`, a reply of `region`, that are its own.
