@@ -117,9 +117,10 @@ pub fn replay_export(
     let (manifest, statements) = Manifest::load(&Manifest::get_path(directory), genesis)?;
     let has_unfinished_extension = Manifest::get_extension_path(directory).try_exists()?;
     let statements = list_complete_statements(directory, genesis, &manifest, statements)?;
-    let omissions =
-        manifest.omissions.iter().map(|(name, it)| Ok((name, it.verify(genesis, name)?)));
-    let omissions = omissions.collect::<Result<Vec<_>>>()?;
+    let mut omissions = Vec::new();
+    for (name, omission) in &manifest.omissions {
+        omissions.extend(omission.verify(genesis, name)?.into_iter().map(|it| (name, it)));
+    }
     let work_directory = options.work_directory.join("zledger-replay");
     ensure!(
         !work_directory.is_symlink(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
 
 use crate::readable::{decode_evidence, get_region_name};
-use crate::{EvidenceDocument, Finding, FindingKind, Witness};
+use crate::{EvidenceDocument, Finding, FindingKind, Verdict, Witness};
 
 const FILE_NAME: &str = "manifest.json";
 /// The manifest of an unfinished extension. It replaces [`FILE_NAME`] once all blocks are there, so
@@ -51,16 +51,21 @@ pub struct Omission {
 }
 
 impl Omission {
-    /// Returns the finding about the region `name`. Anyone can edit a manifest, so it accuses a
-    /// region only with evidence.
-    pub(crate) fn verify(&self, genesis: &Genesis, name: &str) -> Result<Finding> {
-        let Some(evidence) = &self.evidence else {
-            let detail = format!("the export omits {name}, and its manifest says: {}", self.detail);
-            return Ok(Finding::unattributed(self.kind, detail));
-        };
+    /// Returns the findings for omitting the region `name`. Anyone can edit a manifest, so it accuses
+    /// a region only with evidence, and evidence about another region does not explain the omission.
+    pub(crate) fn verify(&self, genesis: &Genesis, name: &str) -> Result<Vec<Finding>> {
+        let detail = format!("the export omits {name}, and its manifest says: {}", self.detail);
+        let unproven = Finding::unattributed(self.kind, detail);
+        let Some(evidence) = &self.evidence else { return Ok(vec![unproven]) };
         // The evidence has its own member sets, which must not reach `genesis`.
         let document = evidence.verify(&genesis.clone());
-        Ok(document.with_context(|| format!("the evidence for omitting {name} is invalid"))?.into())
+        let document =
+            document.with_context(|| format!("the evidence for omitting {name} is invalid"))?;
+        let Verdict { region, other_region, .. } = &document.verdict;
+        Ok(match region == name || other_region.as_deref() == Some(name) {
+            true => vec![document.into()],
+            false => vec![document.into(), unproven],
+        })
     }
 }
 

@@ -109,13 +109,13 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             it.unmatched_count
         )?;
     }
+    if report.has_unfinished_extension {
+        writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
+    }
     if !report.findings.is_empty() {
         return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
-    if report.has_unfinished_extension {
-        writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
-    }
     let rate = (report.event_count - report.resumed_event_count) as f64 / seconds;
     writeln!(
         output,

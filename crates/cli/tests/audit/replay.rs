@@ -585,6 +585,8 @@ fn finding_during_an_extension_keeps_the_earlier_copy_and_the_later_statement() 
         let unchecked = ["the blocks and heads of sg above height 16, and its channels"];
         expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
     }
+    let run = servers.run_audit_as_text(REPLAY);
+    assert!(run.stdout.contains("an unfinished `audit export`"), "{run:?}");
 }
 
 #[test]
@@ -601,7 +603,9 @@ fn omission_in_an_edited_manifest_fails_the_replay_and_accuses_no_region() {
         zledger_config::write_json(&path, &manifest).unwrap();
         servers.run_audit(REPLAY)
     };
-    replay_with(&omission).expect_mixed_findings(&["sg rollback"]);
+    let run = replay_with(&omission);
+    run.expect_mixed_findings(&["null rollback", "sg rollback"]);
+    assert!(run.stderr.contains("the export omits va"), "{run:?}");
     omission["evidence"]["region"] = "va".into();
     replay_with(&omission).expect_error("the evidence for omitting va is invalid");
     omission["evidence"].take();
