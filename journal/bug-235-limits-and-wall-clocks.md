@@ -13,4 +13,14 @@ is paused, because its end is part of the replicated state.
 **Tests.** `replay_with_a_clock_that_is_behind_is_no_burst` and `drain_limit_is_refused_while_the_time_is_paused` fail without the fix.
 The finder's script still exits with 1 for the drain pause, because it does not expect the refusal.
 
-**Cost.** No drain limit can be set while no majority of the clocks agrees.
+**Second fix.** An independent test of the first found five more cases. Usage now also ages when samples correct the estimate
+during a catch-up. While ledger time stands still, new blocks are charged at once and replayed ones not at all. A drain
+limit that ledger time has passed stays ended. The tests are `catch_up_after_a_replay_…`,
+`bank_limit_holds_while_the_time_is_paused_…` and `clocks_that_are_behind_do_not_revive_a_drain_pause`.
+
+**Cost.** No drain limit can be set while no majority of the clocks agrees. A follower that catches up from its leader with a
+period in which ledger time stood still takes it for a burst, because the blocks have no ages.
+
+**Open.** While the clocks are behind ledger time, a drain limit lasts until they pass its end. Refusing it then was tried and
+undone: an operator could not pause a drain between a correction of the clocks and the reset.
+`drain_limit_ends_while_the_clocks_are_behind_ledger_time` is expected to fail.

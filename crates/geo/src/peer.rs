@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    CertifiedHead, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView, Stream,
+    CertifiedHead, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView, Stream, get_unix_ms,
 };
 
 use crate::GatewayStore;
@@ -208,7 +208,10 @@ impl Peer {
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
         }
-        let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
+        let own_head = cut.get_head(self.region);
+        // Clocks that step back do not revive a limit.
+        let time_ms = own_head.map_or(0, |head| get_unix_ms(head.time_ms)).max(now.unix_ms);
+        let drain_limit = view.administration.get_drain_limit(self.id, time_ms);
         let (region_view, view) = (view, &view.peers[self.id.index()]);
         if let Some(state) = self.link.poll_state(now, view) {
             tracing::info!(peer = %self.id, ?state, "link state changed");
@@ -216,7 +219,6 @@ impl Peer {
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
         // The state machine ignores an outcome of a hold whose parcel is open.
-        let own_head = cut.get_head(self.region);
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         let closed_count = sealed_count.min(region_view.channels[self.id.index()].closed_count);
         self.outcomes.poll_deliveries(now, view, closed_count, store, heads, outputs)?;

@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering;
 use zledger_consensus::{Entry, LogSource, Resumption};
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, Seal};
-use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
+use zledger_types::{
+    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, RegionView, get_unix_ms,
+};
 
 use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
@@ -94,7 +96,18 @@ impl Executor {
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
         let events = (&block.requests[..], &results.outcomes[..]);
-        limiter.record_block(&self.ledger, events, get_unix_ms(header.time_ms), now);
+        // While ledger time stands still, a new block is charged now, and a replayed one has no age.
+        let ledger_ms = get_unix_ms(header.time_ms);
+        let is_dated = get_unix_ms(block.time_ms) + CLOCK_TOLERANCE_MS >= ledger_ms;
+        limiter.record_block(
+            &self.ledger,
+            events,
+            if is_dated { ledger_ms } else { now.unix_ms },
+            now,
+        );
+        if !is_dated && entry.index <= self.context.recovered_height {
+            limiter.expire_usage();
+        }
         if block.is_sealed {
             limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
         }

@@ -112,22 +112,29 @@ struct State {
     disk_allowance_bytes: u64,
     memory: Option<MemoryStatus>,
     refusal_counts: BTreeMap<Limit, u64>,
-    /// The previous block's Unix time, and the monotonic time of its execution.
-    last_block: Option<Now>,
+    /// The previous block's Unix time, and the monotonic time at which it was charged.
+    last_block: Option<(u64, i64)>,
 }
 
 impl State {
-    /// A clock that is behind `block` cannot show its age. The earlier usage is then dated back by
-    /// the ledger time that a replay has covered beyond its own duration.
-    fn record_block_time(&mut self, block: Now, now: Now) {
-        let Some(last) = self.last_block.replace(block) else { return };
-        if block.unix_ms > now.unix_ms + CLOCK_TOLERANCE_MS {
-            let skipped_us = (block.unix_ms.saturating_sub(last.unix_ms).saturating_mul(1000))
-                .saturating_sub(block.monotonic_us.saturating_sub(last.monotonic_us));
-            for usage in self.banks.values_mut() {
-                usage.time_us = usage.time_us.saturating_sub_unsigned(skipped_us);
+    /// Returns the monotonic time at which to charge a block of the Unix time `time_ms`. A clock
+    /// that is or was behind the blocks cannot show their ages. The earlier usage is then dated back by
+    /// the ledger time that has passed beyond the monotonic one.
+    fn record_block_time(&mut self, time_ms: u64, now: Now) -> i64 {
+        let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
+        let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
+        if let Some((last_ms, last_us)) = self.last_block.replace((time_ms, time_us)) {
+            let expected_us = last_us
+                .saturating_add_unsigned(time_ms.saturating_sub(last_ms).saturating_mul(1000));
+            let skipped_us = expected_us.saturating_sub(time_us).max(0).unsigned_abs();
+            if time_ms > now.unix_ms + CLOCK_TOLERANCE_MS || skipped_us > 1000 * CLOCK_TOLERANCE_MS
+            {
+                for usage in self.banks.values_mut() {
+                    usage.time_us = usage.time_us.saturating_sub_unsigned(skipped_us);
+                }
             }
         }
+        time_us
     }
 
     fn get_account_usage(&self, bank: BankId) -> LimitUsage {
@@ -185,6 +192,11 @@ impl Limiter {
         }))
     }
 
+    /// Lets all recorded usage count as refilled.
+    pub fn expire_usage(&self) {
+        self.0.lock().banks.values_mut().for_each(|usage| usage.time_us = Usage::NONE.time_us);
+    }
+
     /// Charges the block that `ledger` has just executed, as of the block's Unix time `time_ms`, so
     /// that a replica which catches up does not take hours of writes for a burst.
     pub fn record_block(
@@ -194,9 +206,7 @@ impl Limiter {
         time_ms: u64,
         now: Now,
     ) {
-        self.0.lock().record_block_time(Now { unix_ms: time_ms, ..now }, now);
-        let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
-        let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
+        let time_us = self.0.lock().record_block_time(time_ms, now);
         let mut outcomes = outcomes.iter();
         for run in requests.chunk_by(|first, second| first.get_sender() == second.get_sender()) {
             let (mut write_count, mut rejection_count, mut disk_bytes) = (0, 0, 0);

@@ -127,6 +127,20 @@ fn replay_with_a_clock_that_is_behind_is_no_burst() {
 }
 
 #[test]
+fn catch_up_after_a_replay_with_a_clock_that_is_behind_is_no_burst() {
+    let mut ledger = TestLedger::new();
+    ledger.set_limit(Limit::RejectionBurst, 2000);
+    let start_ms = ledger.now.unix_ms + 3_600_000;
+    ledger.execute_at(start_ms, build_transfers(HEAVY, 0, 900));
+    // The voters' samples correct the estimate.
+    ledger.now.unix_ms = start_ms + 20_000;
+    for index in 1..=20 {
+        ledger.execute_at(start_ms + index * 1000, build_transfers(HEAVY, 0, 900));
+    }
+    assert_eq!(ledger.list_limits(), [None, None]);
+}
+
+#[test]
 fn operator_is_never_refused() {
     let mut ledger = TestLedger::new();
     ledger.set_limit(Limit::WriteBurst, 0);

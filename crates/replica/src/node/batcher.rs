@@ -83,6 +83,8 @@ pub(super) struct RoundTime {
     /// A local transfer with such a deadline is refused. A parcel of holds waits, and so do the
     /// later ones from its source.
     pub undecidable_deadlines_ms: Range<u64>,
+    /// Whether ledger time stands still, because no majority of the clocks agrees.
+    pub is_paused: bool,
 }
 
 impl RoundTime {
@@ -362,13 +364,13 @@ impl Batcher {
     /// from its block's time, so it could have passed already while that time is paused.
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
-        let is_paused = time.time_ms == 0 && !time.undecidable_deadlines_ms.is_empty();
         requests.iter().any(|request| match request {
             Request::Transfer(it) => {
                 time.is_undecidable(it) && it.credit_account.region() == self.region
             }
             Request::Administer(it) => {
-                is_paused && matches!(it.action, AdminAction::LimitDrain { duration_ms: 1.., .. })
+                time.is_paused
+                    && matches!(it.action, AdminAction::LimitDrain { duration_ms: 1.., .. })
             }
             _ => false,
         })

@@ -121,6 +121,7 @@ impl Node {
         let time = if unix_ms == 0 { LedgerTime::default() } else { LedgerTime { epoch, unix_ms } };
         can_order.then(|| RoundTime {
             time_ms: time.pack(),
+            is_paused,
             undecidable_deadlines_ms: find_undecidable_deadlines(
                 &status,
                 time.max(executed).unix_ms,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zledger_types::{
     AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
-    TransferId,
+    TransferId, get_unix_ms,
 };
 
 use super::Service;
@@ -63,6 +63,7 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
+        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms().max(ledger_ms) })
     }
 }

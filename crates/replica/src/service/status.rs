@@ -85,6 +85,7 @@ impl<P: Ports> Service<P> {
         let context = &self.context;
         let round_trips_ms = context.round_trips_ms.lock().clone();
         let link_settings = context.get_link_settings(view);
+        let ledger_ms = get_unix_ms(context.executed_time_ms.load(Ordering::Relaxed));
         let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let peers = peers.filter(|(region, _)| *region != context.region());
@@ -100,7 +101,7 @@ impl<P: Ports> Service<P> {
             oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
             buffered_amounts: sum_buffered_amounts(&view.channels[region.index()]),
             max_buffered_count: link_settings.max_buffered_count,
-            drain_limit: view.administration.get_drain_limit(region, now_ms),
+            drain_limit: view.administration.get_drain_limit(region, now_ms.max(ledger_ms)),
         });
         links.collect()
     }

@@ -194,6 +194,19 @@ async fn paused_ledger_time_in_the_future_expires_no_deadline_and_closes_no_stat
     assert!(!statement.is_ok_and(|it| it.summary.is_closed));
 }
 
+#[tokio::test]
+async fn clocks_that_are_behind_do_not_revive_a_drain_pause() {
+    let cluster = SteppedCluster::start(&REGIONS[..2], 1).await;
+    cluster.run_text("admin drain pause --region sg --seconds 1").await;
+    let end = Timestamp::now() + 3 * TOLERANCE;
+    cluster.wait_for_checkpoint("sg", |it| it.time >= end).await;
+    cluster.set_region_offset("sg", -STEP_SECONDS);
+    cluster.wait_for_region_clocks("sg", |it| it.is_unconfirmed).await;
+    let request = build_transfer("fra:1:1", "sg:1:2", 1);
+    cluster.send_transfer(&request).await;
+    assert_eq!(cluster.wait_until_final(&request).await, (OutcomeStatus::Settled, None));
+}
+
 /// Returns the closed camt.053 of one period before and after a reset. The ledger has one region, so
 /// nothing contradicts the clock with which it restarts.
 async fn fetch_statements_around_reset() -> [String; 2] {

@@ -165,7 +165,11 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
     [&deferred[0], &deferred[1], &other]
         .into_iter()
         .for_each(|it| batcher.push_command(it.clone()));
-    batcher.set_time(Some(RoundTime { time_ms: 0, undecidable_deadlines_ms: 10..20 }));
+    batcher.set_time(Some(RoundTime {
+        time_ms: 0,
+        undecidable_deadlines_ms: 10..20,
+        is_paused: true,
+    }));
     batcher.push_command(deferred[2].clone());
     assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);
     batcher.set_time(Some(RoundTime::default()));

@@ -36,7 +36,15 @@ impl RegionClock {
     /// Updates the step and the reference. Call it after every change of the samples.
     pub(super) fn update_reference(&mut self, now: Now) {
         let create_sample = |reading| Sample::new(reading, 0, 0, now.monotonic_ms());
-        let (reference, (_, agreed)) = (self.read_reference(now), self.read_clocks(now));
+        let reference = self.read_reference(now);
+        if self
+            .reference
+            .is_some_and(|it| self.has_missed_time(it.get_reading(now.monotonic_ms()), now))
+        {
+            self.reference = reference.map(create_sample);
+            self.expire_region_samples(now);
+        }
+        let (_, agreed) = self.read_clocks(now);
         self.reference.take_if(|_| reference.is_none());
         let stepped = agreed.filter(|it| !reference.is_some_and(|other| it.is_near(other)));
         self.step.take_if(|step| {
@@ -59,6 +67,13 @@ impl RegionClock {
             let own = own.get_reading(now.monotonic_ms());
             self.is_witnessed || self.read_regions(now).iter().any(|it| it.is_near(own))
         });
+    }
+
+    /// Returns whether a voter's `reference` is behind both the others' and the clocks. Its monotonic
+    /// clock has then stood still, and its samples of the regions are behind as well.
+    pub(super) fn has_missed_time(&self, reference: Reading, now: Now) -> bool {
+        self.read_reference(now).is_some_and(|it| it.is_ahead_of(reference))
+            && self.read_agreed_median(now).is_none_or(|it| it.is_ahead_of(reference))
     }
 
     /// Corrects `status`, whose time is that of `agreed`, unless that is confirmed.
@@ -99,9 +114,12 @@ impl RegionClock {
             Some(reference) => Some(median.map_or(reference, |it| it.extend_to(reference))),
             None => median.and(readings.iter().copied().reduce(Reading::extend_to)),
         };
+        // Most references, and the median, can have missed a suspension.
+        let references_ms = self.list_references(now).map(|it| it.latest_ms);
+        let latest_ms = references_ms.chain(median.is_none().then_some(now.unix_ms)).max();
         range.map_or(TimeBounds::UNKNOWN, |it| TimeBounds {
             earliest_ms: it.earliest_ms,
-            latest_ms: it.latest_ms.saturating_add(CLOCK_TOLERANCE_MS),
+            latest_ms: it.latest_ms.max(latest_ms.unwrap_or(0)).saturating_add(CLOCK_TOLERANCE_MS),
         })
     }
 
@@ -188,13 +206,19 @@ impl RegionClock {
         2 * readings.filter(|it| it.is_near(agreed)).count() > self.peer_count + 1
     }
 
+    /// Returns this replica's reference and the voters' current ones.
+    fn list_references(&self, now: Now) -> impl Iterator<Item = Reading> {
+        let monotonic_ms = now.monotonic_ms();
+        (self.voters.iter().filter_map(|voter| self.voter_references.get(voter)))
+            .filter(move |sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
+            .chain(&self.reference)
+            .map(move |sample| sample.get_reading(monotonic_ms))
+    }
+
     /// Returns the median of the known references, so that no single monotonic clock decides it.
     pub(super) fn read_reference(&self, now: Now) -> Option<Reading> {
         let monotonic_ms = now.monotonic_ms();
-        let samples = (self.voters.iter().filter_map(|voter| self.voter_references.get(voter)))
-            .filter(|sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
-            .chain(&self.reference);
-        let mut readings: Vec<_> = samples.map(|it| it.get_reading(monotonic_ms)).collect();
+        let mut readings: Vec<_> = self.list_references(now).collect();
         let count = readings.len();
         let lower = find_median(&mut readings, count / 2 + 1)?;
         // The clocks decide a tie, in which the lower reference may have missed a suspension.

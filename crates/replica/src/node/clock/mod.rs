@@ -152,8 +152,7 @@ impl RegionClock {
         if self.may_have_been_suspended(now) {
             self.rounds = Rounds::default();
             self.voter_references.clear();
-            self.regions.values_mut().for_each(|it| it.add_age(EXPIRED_AGE_MS));
-            self.resumed_at_ms = now.monotonic_ms();
+            self.expire_region_samples(now);
         }
         self.last_round_start = now;
         self.rounds.start_round(self.replica, now);
@@ -165,6 +164,11 @@ impl RegionClock {
     /// clock does not count a suspension, so every sample may then be behind by that much.
     pub fn may_have_been_suspended(&self, now: Now) -> bool {
         now.unix_ms > extrapolate(self.last_round_start, now) + CLOCK_TOLERANCE_MS
+    }
+
+    fn expire_region_samples(&mut self, now: Now) {
+        self.regions.values_mut().for_each(|it| it.add_age(EXPIRED_AGE_MS));
+        self.resumed_at_ms = now.monotonic_ms();
     }
 
     /// Adds this replica's reference to `reply`, or else its newest record.
@@ -238,7 +242,8 @@ impl RegionClock {
             self.is_witnessed |= is_witnessed && own.is_none_or(|it| it.is_near(reference));
             record_sample(&mut self.voter_references, from, (reference, 0), requested_at_ms, now);
         }
-        for (region, reading, age_ms) in regions {
+        let is_trusted = !reference.is_some_and(|(it, _)| self.has_missed_time(it, now));
+        for (region, reading, age_ms) in regions.into_iter().filter(|_| is_trusted) {
             record_sample(&mut self.regions, region, (reading, age_ms), requested_at_ms, now);
         }
         self.update_reference(now);

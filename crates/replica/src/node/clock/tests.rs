@@ -466,7 +466,7 @@ fn samples_from_before_a_suspension_confirm_no_time() {
         let status = clock.estimate_time(now);
         assert!(status.bounds.is_some(), "{status:?}");
         let latest_ms = status.bounds.unwrap().latest_ms;
-        assert!(status.source == TimeSource::None || latest_ms >= now.unix_ms, "{status:?}");
+        assert!(latest_ms >= now.unix_ms, "{status:?}");
     };
     check_deadlines(&clock, create_now(500, SUSPENSION_MS));
     sample_voters(&mut clock, 500, &[SUSPENSION_MS; 3]);
@@ -572,4 +572,45 @@ fn slow_sample_that_fits_the_previous_time_confirms_no_step() {
         let [earliest_ms, latest_ms] = measure_bounds(&clock, 114_000).unwrap_or([error_ms; 2]);
         assert!(earliest_ms <= 0 && latest_ms >= 0, "the time is {error_ms} ms ahead");
     }
+}
+
+#[test]
+fn voter_whose_clocks_both_stopped_sets_no_time_back() {
+    let [mut healthy, other, mut frozen] = [(); 3].map(|()| create_confirmed_clock(3));
+    frozen.replica = 2;
+    for elapsed_ms in [0, 1000] {
+        // The frozen voter's clocks have missed 30 s.
+        let (now, frozen_now) =
+            (create_now(30_500 + elapsed_ms, 0), create_now(500 + elapsed_ms, 0));
+        sample_voters(&mut healthy, now.monotonic_ms(), &[0]);
+        relay_reference(&mut healthy, 1, &other, now);
+        relay_reference(&mut healthy, 2, &frozen, frozen_now);
+        let status = healthy.estimate_time(now);
+        assert_eq!((status.unix_ms, status.bounds), (now.unix_ms, None));
+        sample_voters(&mut frozen, frozen_now.monotonic_ms(), &[0]);
+        (0..2).for_each(|from| relay_reference(&mut frozen, from, &other, now));
+    }
+    let status = frozen.estimate_time(create_now(1500, 0));
+    assert_eq!((status.unix_ms, status.bounds), (create_now(31_500, 0).unix_ms, None));
+}
+
+/// Returns the latest time that a voter of three considers possible, relative to the true time,
+/// `elapsed_ms` after both its clocks have stood still for 30 s. One other voter is down.
+fn measure_latest_time_after_freeze(elapsed_ms: u64) -> i64 {
+    let [mut frozen, other] = [(); 2].map(|()| create_confirmed_clock(3));
+    sample_voters(&mut frozen, elapsed_ms, &[0]);
+    relay_reference(&mut frozen, 1, &other, create_now(30_000 + elapsed_ms, 0));
+    measure_bounds(&frozen, elapsed_ms).map_or(0, |it| it[1]) - 30_000
+}
+
+#[test]
+fn paused_time_is_bounded_by_the_latest_reference() {
+    assert!(measure_latest_time_after_freeze(MAX_VOTER_AGE_MS + 1) >= 0);
+}
+
+/// A known issue. The voter still uses its last round in which a majority agreed.
+#[test]
+#[should_panic(expected = "expired deadlines settle")]
+fn voter_whose_clocks_both_stopped_settles_no_expired_deadline() {
+    assert!(measure_latest_time_after_freeze(1000) >= 0, "expired deadlines settle");
 }

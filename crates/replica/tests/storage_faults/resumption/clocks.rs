@@ -5,8 +5,9 @@ use std::task::{Context, Waker};
 
 use zledger_replica::{NodeInput, Ports, decode_block};
 use zledger_types::{
-    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, CredentialId, Position,
-    Reason, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Status,
+    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, CredentialId, Limit,
+    LimitChange, Position, Reason, ReceiptMode, RegionId, Request, RequestResult, ServiceError,
+    Status,
 };
 
 use super::read_log;
@@ -158,6 +159,43 @@ fn wrong_minority_moves_no_booking_time_after_a_pause() {
     let log = read_log(&region.machines[leader].disk);
     let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
     assert!(time_ms + CLOCK_TOLERANCE_MS >= sent_ms, "sent at {sent_ms}, booked at {time_ms}");
+}
+
+#[test]
+fn bank_limit_holds_while_the_time_is_paused_and_after_a_replay_of_that_period() {
+    let mut region = create_region();
+    let leader = region.wait_for_leader();
+    let values = vec![(Limit::WritesPerSecond, Some(2)), (Limit::WriteBurst, Some(5))];
+    let action = AdminAction::SetLimits(LimitChange { bank: None, values });
+    region.submit(leader, build_command(99, action)).unwrap();
+    let follower = (leader + 1) % 3;
+    region.machines[leader].ports.clock_offset_ms.set(STEP_MS);
+    region.machines[follower].ports.clock_offset_ms.set(-STEP_MS);
+    region.run_for(30_000);
+    let accepted_count = (0..30).take_while(|_| submit_transfer(&mut region, None).is_ok()).count();
+    assert!((5..10).contains(&accepted_count), "{accepted_count} transfers were accepted");
+    region.run_for(10_000);
+    region.kill(follower);
+    region.start(follower);
+    region.wait_until("the follower is ready", |region| region.is_ready(follower));
+    let request = build_transfer(get_true_time_ms(&region) as usize, get_account(0, 2));
+    region.submit(follower, vec![request]).unwrap();
+}
+
+/// A known issue. The limit's end is a ledger time.
+#[test]
+#[should_panic(expected = "the drain limit has not ended")]
+fn drain_limit_ends_while_the_clocks_are_behind_ledger_time() {
+    let mut region = create_region();
+    set_clock_offsets(&region, -STEP_MS);
+    region.run_for(5000);
+    let leader = region.wait_for_leader();
+    let action =
+        AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 5000 };
+    region.submit(leader, build_command(99, action)).unwrap();
+    region.run_for(10_000);
+    let links = region.get_status(leader).links;
+    assert!(links[0].drain_limit.is_none(), "the drain limit has not ended");
 }
 
 #[test]
