@@ -85,3 +85,8 @@ and the others have no real clock. Four were corrected:
 
 `replay_keeps_the_p99_below_twice_normal` runs the pacer against assumed latencies. It shows the control
 rule's miss, and measures no process.
+
+A third reader, who wrote none of them, compared three later changes with their earlier versions. The mirror's
+`cut_off_region_that_needs_a_scan_does_not_freeze_the_others` keeps its assertions and empties one more region. The
+compatibility tests lose an exemption. `power_cut_beside_a_member_that_a_second_restore_gave_up_needs_attestations`
+replaces a test that required the unsafe election of bug 219.
