@@ -13,11 +13,26 @@ const MAX_FILE_BYTES: u64 = 4096;
 
 /// Returns the contents of the file `name`, if it is intact.
 pub(crate) fn load_hint(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
-    let file = disk.open(name).ok()?;
-    let mut bytes = vec![0; file.get_length().ok()?.min(MAX_FILE_BYTES) as usize];
-    file.read_at(0, &mut bytes).ok()?;
+    let bytes = read_contents(&*disk.open(name).ok()?).ok()?;
     let (hash, contents) = bytes.split_first_chunk()?;
     (*hash == hash_leaf(contents).0).then(|| contents.to_vec())
+}
+
+fn read_contents(file: &dyn File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
+    file.read_at(0, &mut bytes).map(|()| bytes)
+}
+
+/// Opens a file of at most one physical sector, for the caller to overwrite. Creates it durably if
+/// it is missing or unreadable, because a device cannot change a part of an unreadable sector.
+pub(crate) fn open_for_overwrite(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    match disk.open(name).and_then(|file| read_contents(&*file).map(|_| file)) {
+        Err(error) if is_damage(&error) => {
+            let file = disk.create(name)?;
+            disk.sync_directory().map(|()| file)
+        }
+        result => result,
+    }
 }
 
 /// Stores `contents` durably. A power loss leaves the earlier ones intact, even if it destroys the
@@ -36,14 +51,7 @@ pub(crate) fn store_hint(
     name: &str,
     contents: &[u8],
 ) -> io::Result<Arc<dyn File>> {
-    let file = match disk.open(name) {
-        Err(error) if is_damage(&error) => {
-            let file = disk.create(name)?;
-            disk.sync_directory()?;
-            file
-        }
-        result => result?,
-    };
+    let file = open_for_overwrite(disk, name)?;
     let bytes = [&hash_leaf(contents).0[..], contents].concat();
     file.write_at(0, &bytes)?;
     if file.get_length()? > bytes.len() as u64 {
@@ -80,5 +88,14 @@ mod tests {
             let contents = load_hint(&disk, "hint").unwrap();
             assert!(contents == b"new" || contents == b"old" && !is_stored, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn unreadable_file_is_replaced() {
+        let disk = MemoryDisk::new();
+        store_hint(&disk, "hint", b"old").unwrap();
+        disk.make_unreadable("hint", 0).unwrap();
+        store_hint(&disk, "hint", b"new").unwrap();
+        assert_eq!(load_hint(&disk, "hint").as_deref(), Some(&b"new"[..]));
     }
 }

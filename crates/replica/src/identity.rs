@@ -15,6 +15,7 @@ use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
 use crate::health::is_damage;
+use crate::hint_file::open_for_overwrite;
 
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
 /// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
@@ -165,10 +166,7 @@ impl Identity {
             names.reverse();
         }
         for name in names {
-            let file = match disk.open(name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name)?,
-                result => result?,
-            };
+            let file = open_for_overwrite(disk, name)?;
             file.write_at(0, &bytes)?;
             file.sync()?;
             disk.sync_directory()?;
@@ -212,6 +210,20 @@ mod tests {
             Identity::new(&signer, DiskOrigin::Existing, [2; 16]).store(&disk).unwrap_err();
             disk.crash(seed);
             assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn unreadable_copy_is_replaced() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signer = Signer { ledger: Hash::default(), region: RegionId(0), replica: 0, key };
+        let (identity, disk) =
+            (Identity::new(&signer, DiskOrigin::Existing, [2; 16]), MemoryDisk::new());
+        identity.store(&disk).unwrap();
+        for name in FILE_NAMES {
+            disk.make_unreadable(name, 0).unwrap();
+            identity.store(&disk).unwrap();
+            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None);
         }
     }
 }

@@ -202,6 +202,9 @@ fn open_truncated(
     if actual < expected {
         return Err(file.report_corruption(actual, format!("expected {expected} bytes")));
     }
+    // The truncation and the next append change a part of the last physical sector, which a device
+    // refuses if that is unreadable.
+    file.read_exact(expected - 1, &mut [0])?;
     file.set_length(expected)?;
     if stored_owner != owner {
         file.write_header(magic, [item_size, owner])?;
