@@ -15,7 +15,7 @@ use zledger_storage::{Disk, File, FileSystemDisk};
 /// Holds the directory's lock. Files can be renamed, removed and overwritten, but not resized.
 #[derive(Debug)]
 pub(crate) struct OverlayDisk {
-    base: FileSystemDisk,
+    base: Box<dyn Disk>,
     files: Mutex<BTreeMap<String, Arc<FileChanges>>>,
 }
 
@@ -35,11 +35,15 @@ struct OverlayFile {
 impl OverlayDisk {
     pub fn lock_directory(directory: &Path) -> Result<Arc<Self>> {
         let base = FileSystemDisk::new(directory).context("the replica must be stopped")?;
+        Self::new(Box::new(base.with_read_only_files()))
+    }
+
+    pub fn new(base: Box<dyn Disk>) -> Result<Arc<Self>> {
         let create_entry = |name: String| {
             (name.clone(), Arc::new(FileChanges { base_name: name, writes: Mutex::default() }))
         };
         let files = Mutex::new(base.list()?.into_iter().map(create_entry).collect());
-        Ok(Arc::new(Self { base: base.with_read_only_files(), files }))
+        Ok(Arc::new(Self { base, files }))
     }
 }
 
@@ -75,8 +79,20 @@ impl Disk for OverlayDisk {
 
 impl File for OverlayFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.base.read_at(offset, buffer)?;
-        for (write_offset, data) in self.changes.writes.lock().iter() {
+        let (writes, end) = (self.changes.writes.lock(), offset + buffer.len() as u64);
+        // What was overwritten may be unreadable in the base, so only the rest is read.
+        let ranges = writes.iter().map(|(start, data)| (*start, start + data.len() as u64));
+        let mut ranges = Vec::from_iter(ranges.filter(|&(start, _)| start < end));
+        ranges.sort_unstable();
+        let mut position = offset;
+        for (write_start, write_end) in ranges.into_iter().chain([(end, end)]) {
+            if position < write_start {
+                let range = (position - offset) as usize..(write_start - offset) as usize;
+                self.base.read_at(position, &mut buffer[range])?;
+            }
+            position = position.max(write_end);
+        }
+        for (write_offset, data) in writes.iter() {
             let source = data.iter().skip(offset.saturating_sub(*write_offset) as usize);
             let target = buffer.iter_mut().skip(write_offset.saturating_sub(offset) as usize);
             target.zip(source).for_each(|(target, source)| *target = *source);

@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use tempfile::TempDir;
 use zledger_consensus::HardState;
-use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions, LogRepair};
+use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions, LogRepair, MemoryDisk};
 use zledger_types::Block;
 use zledger_types::encoding::Format;
 
@@ -153,4 +153,41 @@ fn damaged_end_is_reported_after_the_intact_blocks_are_copied() {
 fn damaged_end_is_read_from_its_copy() {
     let host = &Host::create(&[1; 3], 3).flip_bits(3, 1000..1020);
     assert_copies([(host, None)], &[1; 3]);
+}
+
+/// Scans a copy of `host` in which one physical sector of the first segment is unreadable.
+/// `select_offset` gets the end of that segment's stream.
+fn scan_with_unreadable_sector(host: &Host, select_offset: fn(usize) -> usize) -> SurvivingLog {
+    let disk = MemoryDisk::new();
+    for (path, bytes) in host.read_files() {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        disk.create(name).unwrap().write_at(0, &bytes).unwrap();
+        if name == "log-0000000000" {
+            let offset = select_offset(zledger_storage::find_stream_end(&bytes));
+            disk.make_unreadable(name, offset).unwrap();
+        }
+    }
+    let disk = OverlayDisk::new(Box::new(disk)).unwrap();
+    SurvivingLog::scan_directory(disk, host.get_data_directory()).unwrap()
+}
+
+#[test]
+fn unreadable_last_sector_is_read_from_its_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = open_archive(directory.path()).unwrap();
+    for count in [1, 5, 25] {
+        let log = scan_with_unreadable_sector(&Host::create(&vec![1; count], 1), |end| end - 1);
+        assert_eq!((log.read_page(1).unwrap().len(), log.has_lost_tail), (count, false));
+        assert_eq!(log.find_difference(&archive).unwrap(), Some(Difference::Continuation));
+    }
+}
+
+#[test]
+fn unreadable_sector_hides_only_its_own_blocks() {
+    let host = Host::create(&[1; 10], 1);
+    let log = scan_with_unreadable_sector(&host, |_| 8192);
+    assert_eq!((log.read_page(1).unwrap().len(), log.read_page(7).unwrap().len()), (3, 4));
+    // A restore would take a log without any block for a lost disk.
+    let log = scan_with_unreadable_sector(&host, |_| 0);
+    assert_eq!((log.is_lost(), log.end.height), (false, 10));
 }

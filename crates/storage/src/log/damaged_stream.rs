@@ -12,12 +12,14 @@ use super::sector::{
     get_sector_index,
 };
 use super::segment::{Segment, SegmentName};
-use crate::disk::SECTOR_SIZE;
+use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
 use crate::format::{HEADER_SIZE, strip_checksum};
 use crate::{Disk, File};
 
-/// Sectors per read. A read error makes only these unreadable.
+/// Sectors per read.
 const READ_SECTOR_COUNT: usize = 64;
+/// Stands for a sector that the device cannot read. It is not valid.
+const UNREADABLE_SECTOR: [u8; SECTOR_SIZE] = [u8::MAX; SECTOR_SIZE];
 /// The corrections to attempt per segment. Each computes up to 4,096 checksums.
 const MAX_CORRECTION_COUNT: usize = 64;
 
@@ -109,10 +111,29 @@ fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&mut [u8]>))
     let mut buffer = vec![0; READ_SECTOR_COUNT * SECTOR_SIZE];
     for first_index in (0..sector_count).step_by(READ_SECTOR_COUNT) {
         buffer.truncate((sector_count - first_index) as usize * SECTOR_SIZE);
-        let result = accept_corruption(file.read_at(get_file_offset(first_index), &mut buffer))?;
+        read_sectors(file, get_file_offset(first_index), &mut buffer)?;
         for (sector, index) in buffer.chunks_exact_mut(SECTOR_SIZE).zip(first_index..) {
-            visit(index, result.map(|()| sector));
+            visit(index, (*sector != UNREADABLE_SECTOR).then_some(sector));
         }
+    }
+    Ok(())
+}
+
+/// Fills `buffer` with the whole sectors from `offset` on. Only those of an unreadable physical
+/// sector become [`UNREADABLE_SECTOR`].
+pub(super) fn read_sectors(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    if accept_corruption(file.read_at(offset, buffer))?.is_some() {
+        return Ok(());
+    }
+    let mut start = 0;
+    while start < buffer.len() {
+        let file_offset = offset + start as u64;
+        let size = PHYSICAL_SECTOR_SIZE - file_offset as usize % PHYSICAL_SECTOR_SIZE;
+        let end = buffer.len().min(start + size);
+        if accept_corruption(file.read_at(file_offset, &mut buffer[start..end]))?.is_none() {
+            buffer[start..end].as_chunks_mut().0.fill(UNREADABLE_SECTOR);
+        }
+        start = end;
     }
     Ok(())
 }

@@ -16,7 +16,7 @@
 use std::io;
 use std::ops::Range;
 
-use super::damaged_stream::accept_corruption;
+use super::damaged_stream::{accept_corruption, read_sectors};
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, encode_padding, encode_sector, encode_sectors, get_file_offset,
     get_sector_index,
@@ -215,15 +215,7 @@ impl Region {
     fn read(file: &StoredFile, sequence: u64, range: Range<u64>) -> io::Result<Self> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         for (chunk, offset) in bytes.chunks_mut(READ_SIZE).zip(range.clone().step_by(READ_SIZE)) {
-            if accept_corruption(file.read_exact(offset, chunk))?.is_some() {
-                continue;
-            }
-            let offsets = (offset..).step_by(PHYSICAL_SECTOR_SIZE);
-            for (sector, offset) in chunk.chunks_mut(PHYSICAL_SECTOR_SIZE).zip(offsets) {
-                if accept_corruption(file.read_exact(offset, sector))?.is_none() {
-                    sector.fill(u8::MAX);
-                }
-            }
+            read_sectors(&**file, offset, chunk)?;
         }
         Ok(Self { sequence, file_offset: range.start, bytes })
     }
