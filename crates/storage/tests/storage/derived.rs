@@ -226,7 +226,7 @@ fn sequential_read_of_evicted_records_loads_a_bounded_range_ahead() {
 fn unreadable_sector_that_appends_would_change_is_reported_at_the_start() {
     let disk = MemoryDisk::new();
     let array = ArrayFile::<32>::open(share_disk(&disk), "array", 0, 1).unwrap();
-    (0..200).for_each(|_| _ = array.append(&[1; 32]).unwrap());
+    (0..200).for_each(|_| array.append(&[1; 32]).unwrap());
     array.sync().unwrap();
     disk.make_unreadable("array", 4096).unwrap();
     let result = ArrayFile::<32>::open(share_disk(&disk), "array", 200, 1);
