@@ -161,3 +161,21 @@ fn later_damage_to_a_batch_and_its_copy_is_never_taken_for_a_destroyed_write() {
     }
     assert!(lost_tail_count > 100, "{lost_tail_count}");
 }
+
+#[test]
+#[should_panic(expected = "the slots hold the whole stream")]
+fn enlarging_a_segment_keeps_its_slots_small() {
+    let create_options =
+        |size| LogOptions { initial_segment_bytes: size, max_segment_bytes: size, ..OPTIONS };
+    let (mut log, disk) = (SyncedLog::default(), MemoryDisk::new());
+    Log::format(&share_disk(&disk)).unwrap();
+    let mut writer = log.reopen(&disk, create_options(1 << 20)).unwrap();
+    let rng = &mut SmallRng::seed_from_u64(0);
+    while log.entries.iter().map(|entry| entry.payload.len()).sum::<usize>() < 600_000 {
+        log.append_batch(&mut writer, rng).unwrap();
+    }
+    drop(writer);
+    log.reopen(&disk, create_options(2 << 20)).unwrap();
+    let length = read_file(&disk, &get_active_name(&disk)).len();
+    assert!(length < 3 << 20, "the slots hold the whole stream: the file has {length} bytes");
+}
