@@ -161,8 +161,8 @@ impl Wan {
             let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
             let (link, handle) = Link::new(peer, incoming, on_event.clone());
             runtime.spawn(link.run(activation.subscribe()));
-            links.insert(region, handle);
-            acceptors.insert(region, acceptor);
+            links.insert(region, handle.clone());
+            acceptors.insert(region, (handle, acceptor));
         }
         let probers = Arc::new(probers);
         runtime.spawn(listener::run_listener(

@@ -24,7 +24,8 @@ use crate::{EventHandler, Lane, LinkStatistics, Standing, WanEvent};
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// All other replicas are dialled at every fourth interval.
 const INTERVALS_PER_SWEEP: u64 = 4;
-/// Every replica gets an [`AttemptKind::Long`] attempt after each such period without a session.
+/// Every replica gets an [`AttemptKind::Long`] attempt in each such period without a session. They
+/// take turns, because the queue of a narrow link would drop all but the first of a burst.
 const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
 /// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
 const MAX_ACCEPTED_ATTEMPTS: usize = 8;
@@ -37,6 +38,49 @@ const DIAL_PAUSE_FACTOR: u32 = 20;
 const MAX_DIAL_PAUSE: Duration = Duration::from_secs(2);
 /// A remote leader without a session dials each replica five times within this period.
 const DIALLED_WINDOW: Duration = Duration::from_secs(2);
+/// Dialling backs off once the peer's attempts have arrived in this many seconds without a session.
+const BACKOFF_THRESHOLD_SECONDS: u32 = 5;
+/// Short attempts then go only to the last known leader, at every such number of intervals.
+const INTERVALS_PER_BACKOFF_DIAL: u64 = 16;
+/// The backoff ends when no attempt has arrived for this long. It spans two long attempts.
+const BACKOFF_EXPIRY: Duration = Duration::from_secs(25);
+
+/// When the peer's attempts arrived. If they keep arriving and no session begins, the link is not
+/// cut, and the attempts themselves may be saturating it.
+#[derive(Debug, Default)]
+struct AttemptArrivals {
+    last_arrival: Option<Instant>,
+    /// The seconds that had an arrival since a session began or ended, and the start of the latest.
+    second_count: u32,
+    second_start: Option<Instant>,
+}
+
+impl AttemptArrivals {
+    fn record_arrival(&mut self, now: Instant) {
+        if !self.has_arrival_within(BACKOFF_EXPIRY, now) {
+            self.second_count = 0;
+        }
+        if self.second_start.is_none_or(|start| now - start >= Duration::from_secs(1)) {
+            (self.second_count, self.second_start) =
+                (self.second_count.saturating_add(1), Some(now));
+        }
+        self.last_arrival = Some(now);
+    }
+
+    fn has_arrival_within(&self, window: Duration, now: Instant) -> bool {
+        self.last_arrival.is_some_and(|arrival| now - arrival < window)
+    }
+
+    fn requires_backoff(&self, now: Instant) -> bool {
+        self.second_count >= BACKOFF_THRESHOLD_SECONDS
+            && self.has_arrival_within(BACKOFF_EXPIRY, now)
+    }
+
+    /// A peer that backs off too dials less often than [`DIALLED_WINDOW`].
+    fn is_dialled(&self, now: Instant) -> bool {
+        self.has_arrival_within(DIALLED_WINDOW, now) || self.requires_backoff(now)
+    }
+}
 
 #[derive(Debug, Default)]
 struct SharedState {
@@ -44,7 +88,7 @@ struct SharedState {
     /// See [`Link::is_peer_retired`].
     is_peer_retired: bool,
     session_count: u64,
-    last_incoming_attempt: Option<Instant>,
+    arrivals: AttemptArrivals,
 }
 
 /// The part of a link that other threads use.
@@ -62,12 +106,16 @@ impl LinkHandle {
         }
     }
 
+    /// Records one connection of an attempt. On a saturated link, all three seldom arrive.
+    pub fn record_arrival(&self) {
+        self.0.lock().arrivals.record_arrival(Instant::now());
+    }
+
     pub fn get_statistics(&self, region: u8) -> LinkStatistics {
         let state = self.0.lock();
         let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
         let session = session.map(SessionHandle::get_statistics);
-        let is_dialled =
-            state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
+        let is_dialled = state.arrivals.is_dialled(Instant::now());
         LinkStatistics { region, session_count: state.session_count, is_dialled, session }
     }
 }
@@ -86,6 +134,7 @@ pub(crate) struct Link {
     epoch: u64,
     elapsed_dial_intervals: u64,
     next_long_dial: Instant,
+    long_dial_count: usize,
     last_leader: Option<u8>,
     /// Keeps a persistent misconfiguration from being logged at every attempt.
     has_logged_failure: bool,
@@ -110,6 +159,7 @@ impl Link {
             epoch: rand::random(),
             elapsed_dial_intervals: 0,
             next_long_dial: Instant::now(),
+            long_dial_count: 0,
             last_leader: None,
             has_logged_failure: false,
         };
@@ -165,17 +215,27 @@ impl Link {
     }
 
     fn dial_replicas(&mut self, term: u64) {
-        let (is_first, now) = (self.elapsed_dial_intervals == 0, Instant::now());
-        let is_long = !is_first && now >= self.next_long_dial;
-        if is_first || is_long {
-            self.next_long_dial = now + LONG_DIAL_INTERVAL;
+        let now = Instant::now();
+        if self.elapsed_dial_intervals == 0 {
+            self.next_long_dial = now + LONG_DIAL_INTERVAL / 2;
         }
-        let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
-        let is_sweep = is_long || self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
+        let is_due = |period| self.elapsed_dial_intervals.is_multiple_of(period);
+        let (is_sweep, is_leader_due) = match self.handle.0.lock().arrivals.requires_backoff(now) {
+            true => (false, is_due(INTERVALS_PER_BACKOFF_DIAL)),
+            false => (is_due(INTERVALS_PER_SWEEP), true),
+        };
         self.elapsed_dial_intervals += 1;
         let replicas = self.peer.directory.borrow().replicas.clone();
-        for (replica, target) in replicas {
-            if is_sweep || self.last_leader == Some(replica) {
+        let mut long_index = None;
+        if now >= self.next_long_dial && !replicas.is_empty() {
+            self.next_long_dial = now + LONG_DIAL_INTERVAL / replicas.len() as u32;
+            long_index = Some(self.long_dial_count % replicas.len());
+            self.long_dial_count += 1;
+        }
+        for (index, (replica, target)) in replicas.into_iter().enumerate() {
+            let is_long = long_index == Some(index);
+            if is_long || is_sweep || is_leader_due && self.last_leader == Some(replica) {
+                let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
                 let peer = self.peer.clone();
                 let connect =
                     async move { Connections::dial_region(&peer, replica, &target, kind).await };
@@ -185,7 +245,6 @@ impl Link {
     }
 
     fn accept_attempt(&mut self, term: u64, (kind, incoming): IncomingAttempt) {
-        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
         let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
         if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
             let peer = self.peer.clone();
@@ -274,6 +333,7 @@ impl Link {
             let mut state = self.handle.0.lock();
             (state.session, state.is_peer_retired) = (Some(handle), is_retired);
             state.session_count += 1;
+            state.arrivals.second_count = 0;
         }
         (self.on_event)(match is_retired {
             true => WanEvent::RetiredConnected { region },
@@ -301,6 +361,7 @@ impl Link {
         self.accepted_attempts = JoinSet::new();
         self.epoch = rand::random();
         self.elapsed_dial_intervals = 0;
+        self.handle.0.lock().arrivals.second_count = 0;
     }
 }
 
@@ -325,5 +386,20 @@ mod tests {
             let delay = compute_dial_delay(Duration::from_millis(lateness_ms));
             assert_eq!(delay, Duration::from_millis(expected_ms));
         }
+    }
+
+    #[test]
+    fn only_lasting_arrivals_cause_a_backoff() {
+        let (mut arrivals, start) = (AttemptArrivals::default(), Instant::now());
+        let get_time = |ms| start + Duration::from_millis(ms);
+        (0..40).for_each(|index| arrivals.record_arrival(get_time(index * 100)));
+        assert!(!arrivals.requires_backoff(get_time(4000)));
+        assert!(!arrivals.is_dialled(get_time(6000)));
+        arrivals.record_arrival(get_time(6000));
+        assert!(arrivals.requires_backoff(get_time(30_000)));
+        assert!(arrivals.is_dialled(get_time(30_000)));
+        assert!(!arrivals.requires_backoff(get_time(31_000)));
+        arrivals.record_arrival(get_time(31_000));
+        assert!(!arrivals.requires_backoff(get_time(31_000)));
     }
 }

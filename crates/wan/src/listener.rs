@@ -10,7 +10,7 @@ use quinn::{Endpoint, Incoming};
 use tokio::sync::{mpsc, watch};
 
 use crate::connections::{AttemptId, AttemptKind, CONNECTION_COUNT, REACHABILITY_INDEX};
-use crate::endpoint::SILENCE_TIMEOUT;
+use crate::link::LinkHandle;
 use crate::reachability::Prober;
 
 /// Complete attempts that may wait for their link's task.
@@ -28,7 +28,7 @@ struct PartialAttempt {
 /// Runs until the last [`Wan`](crate::Wan) handle is dropped.
 pub(crate) async fn run_listener(
     endpoint: Endpoint,
-    acceptors: BTreeMap<u8, mpsc::Sender<IncomingAttempt>>,
+    acceptors: BTreeMap<u8, (LinkHandle, mpsc::Sender<IncomingAttempt>)>,
     probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     mut activation: watch::Receiver<Option<u64>>,
 ) {
@@ -46,12 +46,12 @@ pub(crate) async fn run_listener(
                     if let Some(prober) = probers.get(&id.region) {
                         prober.clone().accept_connection(incoming, is_active);
                     }
-                } else if is_active
-                    && let Some(acceptor) = acceptors.get(&id.region)
-                    && let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming)
-                {
-                    // A full queue refuses the attempt, and the dialler makes another.
-                    let _ = acceptor.try_send(attempt);
+                } else if is_active && let Some((link, acceptor)) = acceptors.get(&id.region) {
+                    link.record_arrival();
+                    if let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming) {
+                        // A full queue refuses the attempt, and the dialler makes another.
+                        let _ = acceptor.try_send(attempt);
+                    }
                 }
             }
         }
@@ -65,7 +65,7 @@ fn add_connection(
     index: usize,
     incoming: Incoming,
 ) -> Option<IncomingAttempt> {
-    attempts.retain(|attempt| attempt.start.elapsed() < SILENCE_TIMEOUT);
+    attempts.retain(|attempt| attempt.start.elapsed() < attempt.id.get_kind().get_idle_timeout());
     if attempts.len() == MAX_PARTIAL_ATTEMPTS {
         attempts.pop_front();
     }

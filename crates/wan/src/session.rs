@@ -133,8 +133,9 @@ impl Session {
         };
         let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // The other end may start only once it has this end's hello.
-        let last_heard = Instant::now() + connections.control.rtt();
+        // The other end may start only once it has this end's hello. QUIC sends a lost one again
+        // after up to three round trips, and the answer takes another.
+        let last_heard = Instant::now() + connections.control.rtt() * 4;
         let session = Self {
             remote,
             identity,
