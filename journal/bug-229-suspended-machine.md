@@ -19,6 +19,8 @@ The older unit tests now deliver a reply at the replica's own offset, since anot
 no step shows. Now the samples of a voter whose reference is behind both the others' and the clocks are ignored, and that
 voter expires them. A paused time is bounded by the latest reference of any voter, and by the own clock while no majority is
 sampled. `voter_whose_clocks_both_stopped_sets_no_time_back` and `paused_time_is_bounded_by_the_latest_reference` fail without it.
+A third test found the same with another voter down, where the late reference was the median. It is now compared with the own one too
+(`voter_whose_clocks_both_stopped_sets_no_time_back_while_another_is_down`).
 
 **Open.** Such a leader uses its last agreeing round for up to 5 s if no majority agrees afterwards. Dropping that round at the
 first disagreement would let one wrong clock pause the time, and would still leave the second until the next round. A complete

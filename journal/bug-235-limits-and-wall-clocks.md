@@ -18,8 +18,8 @@ during a catch-up. While ledger time stands still, new blocks are charged at onc
 limit that ledger time has passed stays ended. The tests are `catch_up_after_a_replay_…`,
 `bank_limit_holds_while_the_time_is_paused_…` and `clocks_that_are_behind_do_not_revive_a_drain_pause`.
 
-**Cost.** No drain limit can be set while no majority of the clocks agrees. A follower that catches up from its leader with a
-period in which ledger time stood still takes it for a burst, because the blocks have no ages.
+**Cost.** No drain limit can be set while no majority of the clocks agrees. While ledger time stands still, only the leader
+enforces rates, so a new leader allows one more burst. A third test had shown followers that caught up with such a period to refuse a bank.
 
 **Open.** While the clocks are behind ledger time, a drain limit lasts until they pass its end. Refusing it then was tried and
 undone: an operator could not pause a drain between a correction of the clocks and the reset.

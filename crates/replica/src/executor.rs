@@ -96,7 +96,7 @@ impl Executor {
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
         let events = (&block.requests[..], &results.outcomes[..]);
-        // While ledger time stands still, a new block is charged now, and a replayed one has no age.
+        // While ledger time stands still, only the leader can tell that a block is new, and charges it.
         let ledger_ms = get_unix_ms(header.time_ms);
         let is_dated = get_unix_ms(block.time_ms) + CLOCK_TOLERANCE_MS >= ledger_ms;
         limiter.record_block(
@@ -105,7 +105,10 @@ impl Executor {
             if is_dated { ledger_ms } else { now.unix_ms },
             now,
         );
-        if !is_dated && entry.index <= self.context.recovered_height {
+        if !is_dated
+            && (entry.index <= self.context.recovered_height
+                || !self.context.consensus_status.lock().is_leader)
+        {
             limiter.expire_usage();
         }
         if block.is_sealed {

@@ -69,10 +69,11 @@ impl RegionClock {
         });
     }
 
-    /// Returns whether a voter's `reference` is behind both the others' and the clocks. Its monotonic
-    /// clock has then stood still, and its samples of the regions are behind as well.
+    /// Returns whether a voter's `reference` is behind the own or the median one, and behind the clocks.
+    /// Its monotonic clock has then stood still, and its samples of the regions are behind as well.
     pub(super) fn has_missed_time(&self, reference: Reading, now: Now) -> bool {
-        self.read_reference(now).is_some_and(|it| it.is_ahead_of(reference))
+        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
+        self.read_reference(now).into_iter().chain(own).any(|it| it.is_ahead_of(reference))
             && self.read_agreed_median(now).is_none_or(|it| it.is_ahead_of(reference))
     }
 

@@ -594,6 +594,18 @@ fn voter_whose_clocks_both_stopped_sets_no_time_back() {
     assert_eq!((status.unix_ms, status.bounds), (create_now(31_500, 0).unix_ms, None));
 }
 
+#[test]
+fn voter_whose_clocks_both_stopped_sets_no_time_back_while_another_is_down() {
+    let [mut healthy, frozen] = [(); 2].map(|()| create_confirmed_clock(3));
+    sample_voters(&mut healthy, 30_500, &[0]);
+    relay_reference(&mut healthy, 1, &frozen, create_now(500, 0));
+    // Its wall clock is corrected.
+    sample_voters(&mut healthy, 33_000, &[0]);
+    relay_reference(&mut healthy, 1, &frozen, create_now(3000, 30_000));
+    assert_eq!(measure_error(&healthy, 33_000, 0), (TimeSource::Majority, 0));
+    assert_eq!(measure_bounds(&healthy, 33_000), None);
+}
+
 /// Returns the latest time that a voter of three considers possible, relative to the true time,
 /// `elapsed_ms` after both its clocks have stood still for 30 s. One other voter is down.
 fn measure_latest_time_after_freeze(elapsed_ms: u64) -> i64 {

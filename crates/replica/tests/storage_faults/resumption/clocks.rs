@@ -172,14 +172,24 @@ fn bank_limit_holds_while_the_time_is_paused_and_after_a_replay_of_that_period()
     region.machines[leader].ports.clock_offset_ms.set(STEP_MS);
     region.machines[follower].ports.clock_offset_ms.set(-STEP_MS);
     region.run_for(30_000);
-    let accepted_count = (0..30).take_while(|_| submit_transfer(&mut region, None).is_ok()).count();
-    assert!((5..10).contains(&accepted_count), "{accepted_count} transfers were accepted");
-    region.run_for(10_000);
+    let submit_to = |region: &mut Region, index: usize| {
+        let request = build_transfer(get_true_time_ms(region) as usize, get_account(0, 2));
+        region.submit(index, vec![request])
+    };
+    for index in [leader, follower] {
+        let accepted_count = (0..30).take_while(|_| submit_to(&mut region, index).is_ok()).count();
+        assert!((5..10).contains(&accepted_count), "{accepted_count} transfers were accepted");
+        region.run_for(10_000);
+    }
+    // The follower replays those transfers from its log, and gets these from the leader.
     region.kill(follower);
+    for _ in 0..20 {
+        submit_to(&mut region, leader).unwrap();
+        region.run_for(1000);
+    }
     region.start(follower);
     region.wait_until("the follower is ready", |region| region.is_ready(follower));
-    let request = build_transfer(get_true_time_ms(&region) as usize, get_account(0, 2));
-    region.submit(follower, vec![request]).unwrap();
+    submit_to(&mut region, follower).unwrap();
 }
 
 /// A known issue. The limit's end is a ledger time.
