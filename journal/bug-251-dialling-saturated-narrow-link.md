@@ -15,7 +15,9 @@ session's silence timeout starts four round trips later. Counting only complete 
 link none arrives.
 
 **Test.** `dialling_backs_off_while_attempts_arrive_and_none_completes` in `wan`: about 450 datagrams in 4 s, against
-about 2,000. It covers only the backoff.
+about 2,000. It covers only the backoff. On real processes, the hold above settled after 37 and 41 s, and one at
+0.25 Mbit/s and 5 s after 66 s. That includes the 30 s of `flush_age_ms`. Without the later silence timeout, both were
+still held after 110 s.
 
 **Cost.** During a backoff, a link that recovers gets its session up to 1.6 s later, or 10 s if neither end knows the
 other's leader. A plain cut causes no backoff.
