@@ -22,3 +22,27 @@ another format, so an English month now counts as its number, and a day that a f
 an index entry for each such character.
 
 **Limit.** A misreading that recovers less than a third of a reference is another text. Only a label or ids cover every change.
+
+## Any reference, with `--resume`
+
+**Found by.** An independent test of payments.
+
+**Symptom.** `--resume` paid a row again after `2027-03-01 10:30` had become `3/1/2027 10:30`, and with ten other forms.
+
+**Cause.** Only listed formats matched, and each longer list missed forms or refused other months.
+
+**Fix.** `--resume` states that the file continues an import. The reservation before the file's earliest recorded row shows where
+that import began, so last month's debits are excluded. A later debit that no row accounts for makes each new row with its
+accounts and amount ambiguous. Without a recorded row or its reservation, the whole history counts, which answers the
+objection above. A file whose digest has a reservation is unchanged, and is exempt.
+
+**Tests.** `resumed_row_is_not_paid_again_whatever_its_reference_became`. `resumed_file_can_gain_a_payment_of_the_previous_month`
+and `killed_monthly_import_is_resumed_on_another_machine` guard against false refusals.
+
+**Cost.** `--resume` is refused for a file that repeats earlier accounts and amounts, if no run has reserved it, or 0.2.0 began it. A
+file without a recorded row can read every reservation.
+
+**Open.** Without `--resume`, a file in which every reference changed equals a file of further payments, so no rule can separate them:
+`file_whose_references_all_changed_is_not_paid_again_without_resume`. A reservation does not name the import that it continues, so a file
+whose only unchanged rows are from a later run hides the first: `changed_row_is_not_paid_again_if_only_later_rows_are_unchanged`.
+A further field in the reservation could close that; it was not tried.

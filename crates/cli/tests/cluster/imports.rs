@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod earlier_releases;
+mod resumption;
 
 use std::process::{Command, Output, Stdio};
 

@@ -51,6 +51,8 @@ pub enum SearchScope {
 pub struct Debit {
     pub id: Uuid,
     pub time: Timestamp,
+    /// The height of its block in the payer's region.
+    pub height: u64,
     pub payer: AccountId,
     pub payee: AccountId,
     pub amount: Amount,
@@ -117,6 +119,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
                 Some(Debit {
                     id: it.id,
                     time: it.time,
+                    height: it.position.height,
                     payer,
                     payee,
                     amount,
@@ -159,6 +162,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
                 Some(Debit {
                     id: it.id,
                     time: it.time,
+                    height: it.position.height,
                     payer,
                     payee,
                     amount,

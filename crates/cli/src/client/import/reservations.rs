@@ -136,17 +136,55 @@ impl<'a> Reservations<'a> {
 
     /// Returns whether a run with another id may have sent the row at `position`.
     pub async fn is_from_other_run(&mut self, position: &Position) -> Result<bool> {
+        let run_id = self.claim.run_id;
+        Ok(self.find_sender(position).await?.is_some_and(|claim| claim.run_id != run_id))
+    }
+
+    /// Returns the height at which the import began that this file continues in a changed form, or 0
+    /// if that is unknown. Returns `None` if the rows are unchanged. `first_position` is that of the
+    /// lane's earliest recorded row.
+    pub async fn find_resumed_height(
+        &mut self,
+        first_position: Option<&Position>,
+    ) -> Result<Option<u64>> {
+        let own_digest = self.claim.file_digest;
+        let sender = match first_position {
+            Some(position) => self.find_sender(position).await?,
+            None => {
+                while self.find_first_run(own_digest).is_none() && self.extend_window().await? {}
+                None
+            }
+        };
+        if self.find_first_run(own_digest).is_some() {
+            return Ok(None);
+        }
+        let first_run = sender.and_then(|claim| self.find_first_run(claim.file_digest));
+        Ok(Some(first_run.map_or(0, |it| it.position.height)))
+    }
+
+    /// Returns the window's earliest reservation with `file_digest`.
+    fn find_first_run(&self, file_digest: u64) -> Option<&Reservation> {
+        self.window.iter().find(|it| it.claim.file_digest == file_digest)
+    }
+
+    /// Returns the claim of the run that sent the row at `position`. Release 0.2.0 recorded none.
+    async fn find_sender(&mut self, position: &Position) -> Result<Option<Claim>> {
         let get_key = |position: &Position| (position.height, position.index);
         loop {
             let count = self.window.partition_point(|it| get_key(&it.position) < get_key(position));
-            let mut earlier = self.window[..count].iter();
-            if let Some(reservation) = earlier.rfind(|it| it.claim.may_overlap(&self.claim)) {
-                return Ok(reservation.claim.run_id != self.claim.run_id);
+            let mut claims = self.window[..count].iter().map(|it| it.claim);
+            let claim = claims.rfind(|it| it.may_overlap(&self.claim));
+            if claim.is_some() || !self.extend_window().await? {
+                return Ok(claim);
             }
-            // Release 0.2.0 sent its rows without a reservation.
-            let Some(end @ 1..) = self.window.first().map(|it| it.number) else { return Ok(false) };
-            self.prepend_reservations(end.saturating_sub(self.window.len() as u64)..end).await?;
         }
+    }
+
+    /// Doubles the window. Returns false if there is no earlier reservation.
+    async fn extend_window(&mut self) -> Result<bool> {
+        let Some(end @ 1..) = self.window.first().map(|it| it.number) else { return Ok(false) };
+        self.prepend_reservations(end.saturating_sub(self.window.len() as u64)..end).await?;
+        Ok(true)
     }
 
     /// Revokes the reservations that block this import, and records its own. Returns false if an

@@ -27,7 +27,7 @@ use super::{
 const MAX_UNINDEXED_ROW_COUNT: usize = 16;
 
 /// The debit account, the credit account and the amount.
-type Payment<'a> = [&'a str; 3];
+pub type Payment<'a> = [&'a str; 3];
 
 /// What two similar references have in common.
 #[derive(Hash)]
@@ -305,7 +305,7 @@ impl<'a> SimilarRows<'a> {
     }
 }
 
-fn split_row(row: &TransferRequest) -> (Payment<'_>, &str) {
+pub fn split_row(row: &TransferRequest) -> (Payment<'_>, &str) {
     ([&row.debit_account, &row.credit_account, &row.amount], row.reference.as_deref().unwrap_or(""))
 }
 
@@ -351,6 +351,7 @@ mod tests {
         Debit {
             id: Default::default(),
             time: Default::default(),
+            height: 1,
             payer: "sg:1:1".into(),
             payee: "sg:1:2".into(),
             amount: "1".into(),

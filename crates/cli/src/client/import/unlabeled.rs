@@ -50,6 +50,8 @@ impl<'a> UnlabeledImport<'a> {
         if self.arguments.allow_new_rows {
             return Ok(());
         }
+        let resumed_heights =
+            self.find_resumed_heights(&recorded).await.context("nothing was sent")?;
         let search = &self.arguments.search;
         check_rows_are_unchanged(
             self.sender,
@@ -57,6 +59,7 @@ impl<'a> UnlabeledImport<'a> {
             &recorded_indexes,
             search,
             self.arguments.resume,
+            &resumed_heights,
         )
         .await?;
         if let Some(Reservations { lane, .. }) = self.reservations.iter().find(|it| it.is_blocked())
@@ -73,6 +76,28 @@ impl<'a> UnlabeledImport<'a> {
             );
         }
         Ok(())
+    }
+
+    /// With `--resume`, returns the index of each unrecorded row of a changed lane, with the height at
+    /// which that lane's earlier import began.
+    async fn find_resumed_heights(
+        &mut self,
+        recorded: &BTreeMap<usize, Position>,
+    ) -> Result<Vec<(usize, u64)>> {
+        let mut heights = Vec::new();
+        for reservations in self.reservations.iter_mut().filter(|_| self.arguments.resume) {
+            let indexes = reservations.lane.row_indexes.iter();
+            let mut new_indexes =
+                indexes.clone().filter(|it| !recorded.contains_key(it)).peekable();
+            let first_position =
+                indexes.filter_map(|it| recorded.get(it)).min_by_key(|it| it.height);
+            if new_indexes.peek().is_some()
+                && let Some(height) = reservations.find_resumed_height(first_position).await?
+            {
+                heights.extend(new_indexes.map(|&index| (index, height)));
+            }
+        }
+        Ok(heights)
     }
 
     /// `recorded` has the positions of the recorded rows, by their indexes.
