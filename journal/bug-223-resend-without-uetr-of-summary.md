@@ -15,7 +15,15 @@ At first, more than 8 summaries withheld every payment without a later date, and
 for ordinary ones. A second lookup now reads up to 65,536 for them. The same test resent a payroll with a later date,
 so this covers every date up to a week after the newest summary.
 
-**Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`.
+A later independent test found two faults in that lookup. It limited records but not blocks, so that 10,000 summaries
+among 1 million payments cost 850 ms for each new payment, and 64 of 65 concurrent calls timed out. It also divided its
+budgets evenly, so that 99 amounts with 9 summaries withheld one with 700. The first lookup now returns the positions
+that it left unread. A key gets all of its summaries or none, smallest first, while records, comparisons and blocks fit.
+A position gives only a lower bound of its block's size, so the reader has a limit of its own.
+
+**Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`, and the tests from
+`amounts_with_few_summaries_leave_the_budget_to_an_amount_with_many` on. The last two of them are expected to fail:
+a new payment beyond the budgets is withheld.
 
 **Cost.** One more index entry for each such summary. A new payment with only a `TxId` needs a UETR if it equals
 one of them. Without a date after that week it reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget.

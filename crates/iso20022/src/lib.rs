@@ -29,6 +29,7 @@ mod statement;
 mod status;
 mod status_query;
 mod summary;
+mod summary_budget;
 mod terms;
 mod xml;
 
@@ -38,8 +39,7 @@ pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
 pub use quotation::QueryContext;
 pub use report::{ReportContext, StatusReport, TransactionReport};
 pub use resend::{
-    create_lookup, create_search, extend_lookup, extend_summary_lookup, list_unknown_flagged_ids,
-    resolve_payments,
+    create_lookup, create_search, extend_lookup, list_unknown_flagged_ids, resolve_payments,
 };
 pub use routing::{Route, Router, RoutingContext};
 pub use saved_report::SavedReport;
@@ -48,6 +48,7 @@ pub use statement::Camt053Encoder;
 pub use status::{PaymentStatus, ReasonCode, StatusReason};
 pub use status_query::{StatusQuery, create_query_search};
 pub use summary::{ReportMismatch, ReportSummary, TransactionSummary};
+pub use summary_budget::extend_summary_lookup;
 pub use xml::{MAX_DEPTH, MAX_ELEMENT_COUNT, XmlError};
 
 /// The media type of every message that this crate writes.

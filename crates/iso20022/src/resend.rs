@@ -20,15 +20,11 @@ use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_pai
 use crate::schedule::get_latest_day;
 use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
+use crate::summary_budget::UNBUDGETED_COUNT;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
 /// With at most this many scanned sequences, a message's precondition has all their ids.
 const MAX_GUARDED_SCAN_COUNT: usize = 4;
-
-/// After [`extend_summary_lookup`]: the number of summaries that a message reads, and of its
-/// comparisons with them.
-const SUMMARY_BUDGET: usize = 1 << 16;
-const SUMMARY_COMPARISON_BUDGET: usize = 1 << 20;
 
 /// A payment is compared with all summaries if it is dated at most this long after the newest one.
 const SUMMARY_RESEND_DAYS: i64 = 7;
@@ -58,6 +54,9 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
             && !guarded_ids.contains(&instruction.id)
         {
             guarded_ids.extend(sibling_ids.iter());
+        }
+        if instruction.max_summary_count > MAX_CANDIDATE_COUNT {
+            lookup.budgeted_keys.insert(instruction.compute_summary_key(), UNBUDGETED_COUNT);
         }
         guarded_ids.extend(instruction.derive_rejection_id());
         ids.extend([instruction.id].into_iter().chain(instruction.placeholder_id));
@@ -114,30 +113,6 @@ pub fn extend_lookup(payments: &mut [Payment], results: &SearchResults) -> bool 
         };
         has_changed |= ids.len() > known_ids.len();
         group.into_iter().for_each(|it| it.sibling_ids = Some(ids.clone()));
-    }
-    has_changed
-}
-
-/// Raises the limits of [`create_lookup`] for the payments with only a `TxId` that can be one of more
-/// summaries than its `records` have. Returns whether that lookup has changed.
-pub fn extend_summary_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool {
-    let instructions = payments.iter_mut().flat_map(|payment| &mut payment.instruction);
-    let (mut items, mut keys) = (Vec::new(), HashSet::new());
-    for instruction in instructions.filter(|it| it.details.get_own_ids() == [false, true]) {
-        let Instruction { details, amount, currency, .. } = &*instruction;
-        let key = details.get_summary_attribute(*amount, *currency).compute_key();
-        let found = records.get_by_key(key);
-        if found.len() > MAX_CANDIDATE_COUNT {
-            keys.extend((!instruction.is_dated_after(found, records)).then_some(key));
-            items.push((instruction, key));
-        }
-    }
-    items.retain(|(_, key)| keys.contains(key));
-    let count =
-        (SUMMARY_BUDGET / keys.len().max(1)).min(SUMMARY_COMPARISON_BUDGET / items.len().max(1));
-    let mut has_changed = false;
-    for (instruction, _) in items.into_iter().filter(|(it, _)| it.max_summary_count < count) {
-        (instruction.max_summary_count, has_changed) = (count, true);
     }
     has_changed
 }
@@ -466,7 +441,9 @@ impl<'a> Resolver<'a> {
                 }
             }
             let is_incomplete = records.len() > candidate.max_record_count
-                || found.len() >= self.key_limits[&candidate.key];
+                || found.len() >= self.key_limits[&candidate.key]
+                || (candidate.is_summary_key
+                    && self.records.unread_positions.contains_key(&candidate.key));
             let is_excluded =
                 candidate.is_summary_key && instruction.is_dated_after(found, self.records);
             if is_incomplete && candidate.needs_all_records && !is_excluded {
@@ -530,7 +507,11 @@ impl Instruction {
     }
 
     /// Returns whether the date is over [`SUMMARY_RESEND_DAYS`] after the newest of `summaries`.
-    fn is_dated_after(&self, summaries: &[TransferRecord], records: &PaymentRecords) -> bool {
+    pub(crate) fn is_dated_after(
+        &self,
+        summaries: &[TransferRecord],
+        records: &PaymentRecords,
+    ) -> bool {
         let time_ms =
             summaries.first().and_then(|it| records.block_times_ms.get(&it.position.height));
         (self.origin.settlement_day.zip(time_ms)).is_some_and(|(day, &time_ms)| {

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     Amount, BankId, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType,
-    Transfer, TransferId, TransferRecord,
+    Position, Transfer, TransferId, TransferRecord,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
@@ -122,10 +122,23 @@ pub struct PaymentLookup {
     pub ids: Vec<TransferId>,
     /// Secondary keys, each with the largest number of records to read.
     pub keys: BTreeMap<PaymentKey, usize>,
+    /// Those of `keys` to which [`Self::MAX_READ_COST`] applies, each with the number of records
+    /// that are read regardless.
+    pub budgeted_keys: BTreeMap<PaymentKey, usize>,
     /// Secondary keys for [`PaymentRecords::listings`].
     pub listed_keys: BTreeSet<PaymentKey>,
     /// Whether to read [`PaymentRecords::activation_time_ms`].
     pub needs_activation_time: bool,
+}
+
+impl PaymentLookup {
+    /// No further block is read for [`Self::budgeted_keys`] once their blocks have this cost.
+    pub const MAX_READ_COST: u64 = 1 << 18;
+
+    /// Returns the cost of reading and verifying a block with `event_count` events.
+    pub fn compute_read_cost(event_count: u64) -> u64 {
+        event_count + 16
+    }
 }
 
 /// The result of a [`PaymentLookup`], among the transfers that a region sent or received.
@@ -140,6 +153,8 @@ pub struct PaymentRecords {
     pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
+    /// For each key whose limit or budget was reached: the index entries that were not read.
+    pub unread_positions: BTreeMap<PaymentKey, Vec<Position>>,
     /// For each listed key that has records: the id and amount of all of them, or `None` if reading
     /// those takes longer than looking up [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) ids.
     pub listings: BTreeMap<PaymentKey, Option<Vec<(TransferId, Amount)>>>,

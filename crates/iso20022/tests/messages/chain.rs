@@ -24,6 +24,8 @@ pub struct Chain {
     pub has_earlier_leader: bool,
     /// The number of payments for which there are funds.
     pub max_settled_count: Option<usize>,
+    /// The number of records of a budgeted key after which the read budget is exhausted.
+    pub max_budgeted_count: Option<usize>,
 }
 
 impl Chain {
@@ -72,7 +74,11 @@ impl Chain {
                     let item = (record.transfer.id, record.transfer.amount);
                     listing.iter_mut().for_each(|it| it.push(item));
                 }
-                if lookup.keys.get(&key).is_some_and(|&limit| found.get_by_key(key).len() < limit) {
+                let Some(&limit) = lookup.keys.get(&key) else { continue };
+                let budget = lookup.budgeted_keys.get(&key).and(self.max_budgeted_count);
+                if found.get_by_key(key).len() >= budget.unwrap_or(limit).min(limit) {
+                    found.unread_positions.entry(key).or_default().push(record.position);
+                } else {
                     found.by_key.entry(key).or_default().push(record.clone());
                     found.block_times_ms.insert(record.position.height, time_ms);
                 }

@@ -419,3 +419,91 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
 fn an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date() {
     assert_ne!(resend_summary_without_uetr("E", 20, 11)[0], "ACSC", "a payment is paid twice");
 }
+
+/// Returns `count` payments of `amount` to distinct creditors, each with its own `id_name`.
+fn list_equal_payments(id_name: &str, amount: usize, count: usize) -> Vec<String> {
+    let format_item = |index: usize| {
+        let id = uuid::Uuid::from_u128((amount << 16 | index) as u128);
+        let id = match id_name {
+            "UETR" => uuid::Builder::from_random_bytes(id.into_bytes()).into_uuid().to_string(),
+            _ => id.simple().to_string(),
+        };
+        (replace_uetr(&format!("<{id_name}>{id}</{id_name}>")).replace("E-1", "NOTPROVIDED"))
+            .replace("12.50", &amount.to_string())
+            .replace("Erika", &format!("{id_name} {index}"))
+    };
+    (0..count).map(format_item).collect()
+}
+
+/// Returns a chain with the given number of summaries for each amount, in one block each.
+fn create_summary_chain(counts: impl IntoIterator<Item = (usize, usize)>) -> Chain {
+    let (ledger, mut chain) = (create_version_1_ledger(), Chain::default());
+    for (amount, count) in counts {
+        let message = format_message(&list_equal_payments("UETR", amount, count));
+        for payment in parse_payments(message).unwrap() {
+            chain.record_transfer(ledger.create_transfer(&payment.instruction.unwrap()));
+        }
+    }
+    chain
+}
+
+/// Submits the given number of new payments for each amount, and returns their statuses.
+fn submit_new_payments(
+    chain: &mut Chain,
+    counts: impl IntoIterator<Item = (usize, usize)>,
+) -> String {
+    let payments =
+        counts.into_iter().flat_map(|(amount, count)| list_equal_payments("TxId", amount, count));
+    chain.submit_message(&create_latest_ledger(), &format_message(&Vec::from_iter(payments)))
+}
+
+#[test]
+fn amounts_with_few_summaries_leave_the_budget_to_an_amount_with_many() {
+    let mut chain = create_summary_chain((1..100).map(|amount| (amount, 9)).chain([(100, 700)]));
+    let statuses = submit_new_payments(&mut chain, (1..=100).map(|amount| (amount, 1)));
+    assert_eq!(statuses.matches("ACSC").count(), 100);
+}
+
+#[test]
+fn payments_with_few_comparisons_leave_the_budget_to_a_payment_with_many() {
+    let mut chain = create_summary_chain([(1, 9), (2, 700)]);
+    let statuses = submit_new_payments(&mut chain, [(1, 1500), (2, 1)]);
+    assert_eq!(statuses.matches("ACSC").count(), 1501);
+}
+
+/// Returns a chain with 20 summaries of amount 1 in small blocks, and 40 of amount 2 in full ones.
+fn create_chain_with_full_blocks() -> Chain {
+    let mut chain = create_summary_chain([(1, 20), (2, 40)]);
+    chain.records[..40].iter_mut().for_each(|record| record.position.index = 8000);
+    chain
+}
+
+#[test]
+fn summaries_in_too_many_full_blocks_withhold_only_their_amount() {
+    let statuses = submit_new_payments(&mut create_chain_with_full_blocks(), [(2, 1), (1, 1)]);
+    assert_eq!(statuses, "PDNG DUPL, ACSC");
+}
+
+#[test]
+fn a_payment_is_withheld_if_the_read_budget_leaves_a_summary_unread() {
+    let mut chain = Chain { max_budgeted_count: Some(19), ..create_summary_chain([(1, 20)]) };
+    assert_eq!(submit_new_payments(&mut chain, [(1, 1)]), "PDNG DUPL");
+    chain.max_budgeted_count = Some(20);
+    assert_eq!(submit_new_payments(&mut chain, [(1, 1)]), "ACSC");
+}
+
+/// A known issue: each summary of the amount must be read, because no key has its content.
+#[test]
+#[should_panic(expected = "a new payment is withheld")]
+fn a_new_payment_settles_beside_summaries_in_many_full_blocks() {
+    let status = submit_new_payments(&mut create_chain_with_full_blocks(), [(2, 1)]);
+    assert_eq!(status, "ACSC", "a new payment is withheld");
+}
+
+/// A known issue: each pair of a payment and a summary needs its own digest.
+#[test]
+#[should_panic(expected = "a new payment is withheld")]
+fn a_new_payroll_settles_beside_as_many_summaries_of_its_amount() {
+    let statuses = submit_new_payments(&mut create_summary_chain([(1, 1100)]), [(1, 1100)]);
+    assert_eq!(statuses.matches("ACSC").count(), 1100, "a new payment is withheld");
+}

@@ -78,10 +78,23 @@ impl HistoryReader<'_> {
             }
         }
         let keys = Vec::from_iter(lookup.keys.iter().filter(|it| *it.1 > 0).map(|it| *it.0));
+        let (mut read_cost, mut charged_height) = (0, None);
         for (position, key) in self.list_candidates(bank, &keys)? {
-            if records.get_by_key(key).len() < lookup.keys[&key]
-                && let Some(event) = self.read_candidate(position, bank, key)?
+            let record_count = records.get_by_key(key).len();
+            let is_charged = charged_height != Some(position.height)
+                && lookup.budgeted_keys.get(&key).is_some_and(|&count| record_count >= count);
+            if record_count >= lookup.keys[&key]
+                || (is_charged && read_cost >= PaymentLookup::MAX_READ_COST)
             {
+                records.unread_positions.entry(key).or_default().push(position);
+                continue;
+            }
+            if is_charged {
+                let event_count = self.read_block(position)?.record.header.events.size;
+                read_cost += PaymentLookup::compute_read_cost(event_count);
+                charged_height = Some(position.height);
+            }
+            if let Some(event) = self.read_candidate(position, bank, key)? {
                 let record = self.create_record(position, &event)?;
                 records.by_key.entry(key).or_default().extend(record);
                 let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
