@@ -34,15 +34,16 @@ an index entry for each such character.
 **Fix.** `--resume` states that the file continues an import. The reservation before the file's earliest recorded row shows where
 that import began, so last month's debits are excluded. A later debit that no row accounts for makes each new row with its
 accounts and amount ambiguous. Without a recorded row or its reservation, the whole history counts, which answers the
-objection above. A file whose digest has a reservation is unchanged, and is exempt.
+objection above. A file whose digest has a reservation is unchanged, and is exempt. A resumed run's reservation records that
+height in an optional last field, because the only unchanged rows can be those that a later run added.
 
-**Tests.** `resumed_row_is_not_paid_again_whatever_its_reference_became`. `resumed_file_can_gain_a_payment_of_the_previous_month`
+**Tests.** `resumed_row_is_not_paid_again_whatever_its_reference_became` and
+`changed_row_is_not_paid_again_if_only_later_rows_are_unchanged` fail without the fix. `resumed_file_can_gain_a_payment_of_the_previous_month`
 and `killed_monthly_import_is_resumed_on_another_machine` guard against false refusals.
 
 **Cost.** `--resume` is refused for a file that repeats earlier accounts and amounts, if no run has reserved it, or 0.2.0 began it. A
 file without a recorded row can read every reservation.
 
 **Open.** Without `--resume`, a file in which every reference changed equals a file of further payments, so no rule can separate them:
-`file_whose_references_all_changed_is_not_paid_again_without_resume`. A reservation does not name the import that it continues, so a file
-whose only unchanged rows are from a later run hides the first: `changed_row_is_not_paid_again_if_only_later_rows_are_unchanged`.
-A further field in the reservation could close that; it was not tried.
+`file_whose_references_all_changed_is_not_paid_again_without_resume`. A changed row that was merged in from an older file equals a
+forgotten monthly payment in the same way: `changed_row_of_an_older_file_is_not_paid_again`.

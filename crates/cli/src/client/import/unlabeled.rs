@@ -47,11 +47,11 @@ impl<'a> UnlabeledImport<'a> {
         {
             check_rows_are_new(self.rows, &recorded_indexes)?;
         }
+        let resumed_heights =
+            self.find_resumed_heights(&recorded).await.context("nothing was sent")?;
         if self.arguments.allow_new_rows {
             return Ok(());
         }
-        let resumed_heights =
-            self.find_resumed_heights(&recorded).await.context("nothing was sent")?;
         let search = &self.arguments.search;
         check_rows_are_unchanged(
             self.sender,

@@ -81,13 +81,25 @@ async fn file_whose_references_all_changed_is_not_paid_again_without_resume() {
     assert_eq!(cluster.get_balances("sg:2:1").await, (100, 0), "the row is paid twice");
 }
 
-/// A known issue: the only unchanged row leads to the second import, and not to the first.
 #[tokio::test]
-#[should_panic(expected = "the row is paid twice")]
 async fn changed_row_is_not_paid_again_if_only_later_rows_are_unchanged() {
     let cluster = start_funded_cluster().await;
+    let (original, saved) = ((100, "1234567890123456"), (100, "1234567890123450"));
+    assert_imported(&cluster, &[(10, "Rent March")], &[]);
+    assert_imported(&cluster, &[original], &[]);
+    assert_imported(&cluster, &[original, (1, "Fee")], &["--resume", "--allow-new-rows"]);
+    import_rows(&cluster, &[saved, (1, "Fee")], &["--resume"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0), "the row is paid twice");
+    assert_imported(&cluster, &[(1, "Fee"), (10, "Rent April")], &["--resume"]);
+}
+
+/// A known issue: the changed row equals a further payment that was added to the second file.
+#[tokio::test]
+#[should_panic(expected = "the row is paid twice")]
+async fn changed_row_of_an_older_file_is_not_paid_again() {
+    let cluster = start_funded_cluster().await;
     assert_imported(&cluster, &[(100, "1234567890123456")], &[]);
-    assert_imported(&cluster, &[(100, "1234567890123456"), (1, "Fee")], &["--resume"]);
+    assert_imported(&cluster, &[(1, "Fee")], &[]);
     import_rows(&cluster, &[(100, "1234567890123450"), (1, "Fee")], &["--resume"]);
     assert_eq!(cluster.get_balances("sg:2:1").await, (101, 0), "the row is paid twice");
 }
