@@ -23,8 +23,8 @@ A third test found the same with another voter down, where the late reference wa
 (`voter_whose_clocks_both_stopped_sets_no_time_back_while_another_is_down`).
 
 **Open.** Such a leader uses its last agreeing round for up to 5 s if no majority agrees afterwards. Dropping that round at the
-first disagreement would let one wrong clock pause the time, and would still leave the second until the next round. A complete
-fix needs followers that check each block's time, and was not tried.
+first disagreement would let one wrong clock pause the time, and would still leave the second until the next round. For the same reason such a
+follower reports a closed statement as open until its next round. A complete fix needs followers that check each block's time, and was not tried.
 `voter_whose_clocks_both_stopped_settles_no_expired_deadline` is expected to fail.
 
 **Limit.** A suspension of most replicas equals a forward step of their wall clocks: both show only as a gain on the
