@@ -32,3 +32,12 @@ ignores the recorded voters, as it already did when it voted. The test is
 The same test found that a set which was kept for the host's key still made it refuse every shorter candidate after
 a power cut. Such a set is now marked as discarded, and only proves the key. The test is
 `host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut`.
+
+**A regression.** An independent test repeated a restore from a newer disk, which recovered the sets that the first had
+given up. Their hashes stayed in the record, and hid every later set, so three old disks of seven elected a leader and
+paid a balance twice. A replica now removes the hash of each set that it executes. The test is
+`member_sets_that_a_second_restore_recovers_are_recorded_again`.
+
+**Also open.** The same test changed another member before such a host had rotated its key again. The region then has
+its own set of the lost one's number, and refuses the host, so an election after a power cut waits for it. No fix was
+tried. `host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change` is expected to fail.

@@ -130,6 +130,9 @@ impl Authenticator {
         if !state.record.member_sets.starts_with(executed_sets) {
             state.record.member_sets = executed_sets.to_vec();
         }
+        // A later restore may have recovered a set that an earlier one gave up.
+        (state.record.discarded_sets)
+            .retain(|hash| executed_sets.iter().all(|it| it.set.compute_hash() != *hash));
         state.record.is_enforced |= is_enforced;
         let latest = state.record.member_sets.last().map_or(membership.get_current(), |it| &it.set);
         let listed_key = latest.members.get(&self.signer.replica).map(|member| member.key);

@@ -137,6 +137,30 @@ fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
     record.get_surviving_sets().len()
 }
 
+#[tokio::test]
+async fn member_sets_that_a_second_restore_recovers_are_recorded_again() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format!("{} --accept-rollback", format_region_restore(&replicas[0]))).await;
+    // The added host gets the record of a host that took part in that restore.
+    let [first, added] = replicas.each_ref().map(|it| cluster.load_config(it));
+    let genesis = first.load_trust_root().unwrap();
+    let mut record = ListingRecord::load(&added, &genesis).unwrap();
+    record.discarded_sets = ListingRecord::load(&first, &genesis).unwrap().discarded_sets;
+    record.save(&added).unwrap();
+    assert_eq!(count_recorded_sets(&cluster, &replicas[1]), 0);
+    cluster.run_json(&format_disk_copy(&replicas[1])).await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_region_restore(&replicas[1])).await;
+    cluster.restart_replicas(&replicas[1..]).await;
+    let set_count = cluster.run_json("admin members sg").await["number"].as_u64().unwrap();
+    wait_until("the host has recorded the recovered sets", async || {
+        count_recorded_sets(&cluster, &replicas[1]) as u64 == set_count
+    })
+    .await;
+}
+
 /// Runs `commands`, each with a spare host for `URL`, and loses their sets in a restore of replicas
 /// 1 and 2. Replica 0 has recorded them all, and is stopped. Unless `are_records_kept`, the others
 /// have recorded none, as if they had been down.
@@ -208,6 +232,37 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
     cluster.controller.restart(&replicas[0]).await.unwrap();
     cluster.restart_replicas(&replicas[1..]).await;
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
+}
+
+/// A known issue. Only the lost set lists the host's key, and the region then has another of that number.
+#[tokio::test]
+#[should_panic(expected = "the region has not resumed")]
+async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change() {
+    let (cluster, replicas) = lose_member_sets(&["rotate-key sg 0"], true).await;
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    wait_until("the host has discarded the lost set", async || {
+        count_recorded_sets(&cluster, &replicas[0]) == 0
+    })
+    .await;
+    cluster.run_json("admin rotate-key sg 1").await;
+    wait_until("the other hosts have recorded the change", async || {
+        replicas[1..].iter().all(|it| count_recorded_sets(&cluster, it) == 1)
+    })
+    .await;
+    cluster.open_account("sg:1:2", 8).await;
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        cluster.remove_marker(replica);
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    for _ in 0..75 {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let status = cluster.get_replica_status(&replicas[1]).await;
+        if status.is_some_and(|it| it.waiting_for.is_none()) {
+            return;
+        }
+    }
+    panic!("the region has not resumed");
 }
 
 async fn assert_service_beside_lost_removals(are_records_kept: bool) {
