@@ -32,3 +32,11 @@ To a candidate with a higher term, a restored voter now reports the end of its b
 by itself. The same test made the given-up hosts a quorum of a lost member set. They elected a leader, and the
 restored region's transfers were lost. That shortcut is removed. A power cut beside a given-up host now needs
 attestations, as it does while that host is down or quarantined.
+
+**A regression of the second fix.** An independent test restored one host from a deposed leader's disk, and the others
+from a later backup. The host reported its uncommitted block as committed, so its peers ignored its votes, also after
+it had rejoined. A member now forgets the reports once it knows a leader. A restored candidate sends the end of its
+backup before it campaigns, and a restored voter whose own is superseded by it reports only its commit index. Once the
+others have served, the voter cannot tell, so a power cut at its return still needs attestations. The tests are
+`member_restored_with_uncommitted_entries_votes_for_a_backup_that_supersedes_them` and
+`member_that_has_replaced_the_end_of_its_backup_counts_in_the_next_election`.

@@ -22,6 +22,7 @@ use raft::{Raft, RaftState, StateRole, eraftpb};
 
 use self::election::Election;
 use self::follower::Following;
+use self::fork::ReportedCommits;
 use self::leader::Leadership;
 use self::presence::Presence;
 use self::read::Reader;
@@ -123,6 +124,10 @@ impl<L: LogSource> Consensus<L> {
     pub fn tick(&mut self) {
         self.tick_count += 1;
         self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
+        // A leader may replace the end of a backup, which its member has reported as committed.
+        if self.get_leader().is_some() {
+            self.election.reported_commits = ReportedCommits::default();
+        }
         if self.leadership.is_some() {
             self.tick_leader();
         } else {

@@ -141,6 +141,14 @@ impl<L: LogSource> Consensus<L> {
                 self.record_electorate(&[]);
             }
         } else {
+            // `report_commit` of a restored voter depends on this log end.
+            if self.ends_with_restore() {
+                for voter in
+                    self.active_configuration.get_voters().without(self.config.member).iter()
+                {
+                    self.report_log_end(voter, self.raft.term);
+                }
+            }
             self.step_raft(eraftpb::Message {
                 msg_type: MessageType::MsgHup,
                 ..Default::default()
@@ -220,6 +228,7 @@ impl<L: LogSource> Consensus<L> {
         if is_solicited
             && (self.raft.state, sender.term) == (role, term)
             && !self.lacks_commit_of(sender.member)
+            && !self.is_given_up()
         {
             self.record_grant(sender, msg_type);
         }

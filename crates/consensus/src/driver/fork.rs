@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 
 use super::{Consensus, Sender};
 use crate::message::{Body, Position};
-use crate::{LogSource, MemberMask, RejoinWait};
+use crate::{LogSource, MemberMask, RejoinWait, TERMS_PER_RESTORE};
 
-/// By member.
+/// By member, since this one last knew a leader.
 #[derive(Default)]
 pub(super) struct ReportedCommits(BTreeMap<u8, ReportedCommit>);
 
@@ -35,7 +35,8 @@ impl<L: LogSource> Consensus<L> {
             Some(fork) => fork.position.index,
             // Another restore outranks this member's, whose whole backup the operator chose to keep.
             None if self.ends_with_restore()
-                && last.term > self.get_position(log.last_index()).term =>
+                && last.term > self.get_position(log.last_index()).term
+                && !self.is_backup_superseded_by(candidate) =>
             {
                 log.last_index() - 1
             }
@@ -62,6 +63,20 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn lacks_commit_of(&self, member: u8) -> bool {
         let reported = self.find_reported_commit(member);
         reported.is_some_and(|it| self.get_position(it.position.index) != it.position)
+    }
+
+    /// Returns whether this member's log was never restored, and a running member has committed an
+    /// entry after a restore. In one history such a log wins no election, but a lost configuration may
+    /// still have a proven quorum. Terms do not show which of two restored logs was given up, and
+    /// after a power cut, attestations choose the side.
+    pub(super) fn is_given_up(&self) -> bool {
+        let last = self.get_position(self.raft.raft_log.last_index());
+        self.rejoin.has_lasting_proof()
+            && last.term < TERMS_PER_RESTORE
+            && (self.election.reported_commits.0.keys())
+                .filter(|&&member| self.get_reachable_trust(member).is_some())
+                .filter_map(|&member| self.find_reported_commit(member))
+                .any(|it| it.position.term >= TERMS_PER_RESTORE)
     }
 
     fn is_forked(&self, member: u8) -> bool {

@@ -25,6 +25,9 @@ pub(super) struct RestoreEvidence {
     contained_peers: BTreeMap<u8, u64>,
     /// The members that have. One that stops stays listed, because its disk still has the entries.
     conflicting_peers: MemberMask,
+    /// The incarnations whose logs reach the end of this member's backup with a later leader's
+    /// entries, and have no restore in between.
+    superseding_peers: BTreeMap<u8, u64>,
 }
 
 impl<L: LogSource> Consensus<L> {
@@ -76,6 +79,12 @@ impl<L: LogSource> Consensus<L> {
         let own_last = self.get_position(self.raft.raft_log.last_index());
         let backup_end = self.get_elected_end();
         let is_superseded = end.index <= backup_end.index && end.term < backup_end.term;
+        if backup_end.index <= end.index
+            && backup_end.term < end.term
+            && !is_restored_between(backup_end.term, end.term)
+        {
+            self.election.restore.superseding_peers.insert(peer.member, peer.incarnation);
+        }
         let is_contained = is_superseded || self.get_position(end.index) == end;
         let RestoreEvidence { contained_peers, conflicting_peers, .. } = &mut self.election.restore;
         if is_contained {
@@ -93,6 +102,11 @@ impl<L: LogSource> Consensus<L> {
                 self.rejoin.mark_behind();
             }
         }
+    }
+
+    /// Returns whether `peer` has the end of this member's backup, or shows that it was never committed.
+    pub(super) fn is_backup_superseded_by(&self, peer: Sender) -> bool {
+        self.election.restore.superseding_peers.get(&peer.member) == Some(&peer.incarnation)
     }
 
     /// Returns whether this member's log is restored, and may lack entries that a peer has.

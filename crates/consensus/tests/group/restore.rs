@@ -382,3 +382,93 @@ fn restored_members_do_not_elect_one_whose_other_restore_lacks_the_end_of_their_
         assert!(matches!(cluster.get_status(0).rejoin_wait, Some(RejoinWait::Restore(_))));
     }
 }
+
+/// Like [`start_restored_members`]. The other member is down, and was restored earlier, from the
+/// disk of a deposed leader.
+fn start_beside_superseded_restore(seed: u64) -> Cluster {
+    let disk = create_disk(&[1, 1, 1, FIRST_RESTORE], DiskOrigin::Existing);
+    start_restored_members(&[1, 2, 2, SECOND_RESTORE], disk, seed)
+}
+
+#[test]
+fn member_restored_with_uncommitted_entries_votes_for_a_backup_that_supersedes_them() {
+    for seed in 0..20 {
+        let mut cluster = start_beside_superseded_restore(seed);
+        cluster.run_ticks(seed * 7);
+        cluster.start_members(&[OTHER_MEMBER]);
+        cluster.assert_convergence();
+    }
+}
+
+#[test]
+fn member_that_has_replaced_the_end_of_its_backup_counts_in_the_next_election() {
+    for seed in 0..10 {
+        let mut cluster = start_beside_superseded_restore(seed);
+        attest_restored_members(&mut cluster);
+        (0..2).for_each(|_| cluster.assert_convergence());
+        cluster.cut_power(&RESTORED_MEMBERS);
+        cluster.start_members(&cluster.list_members());
+        cluster.run_ticks(10 * u64::from(cluster.options.election_ticks));
+        attest_restored_members(&mut cluster);
+        cluster.assert_convergence();
+        // With the shorter log, it cannot win the election itself.
+        cluster.partition(&[OTHER_MEMBER]);
+        cluster.commit_proposal();
+        cluster.run_ticks(1);
+        cluster.crash_members(&[cluster.find_leader().unwrap()]);
+        cluster.partition(&[]);
+        cluster.assert_convergence();
+    }
+}
+
+/// Replaces member 1 by 3, and restores 1 and 2 to before that. Members 0 and 3 then return with
+/// their markers, and reach only `reachable_members`.
+fn assert_no_leader_of_lost_configuration(reachable_members: &[u8], seed: u64) {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+    let mut backup = cluster.get_disk(0).clone();
+    let given_up_members = [0, cluster.add_member()];
+    cluster.commit_members(&[0, 1, 2], &[3]);
+    cluster.assert_convergence();
+    cluster.commit_members(&[0, 1, 2, 3], &[]);
+    cluster.commit_members(&[0, 2, 3], &[]);
+    cluster.cut_power(&[1]);
+    cluster.assert_convergence();
+    cluster.crash_members(&given_up_members);
+    cluster.cut_power(&[2]);
+    cluster.network.clear();
+    cluster.checker = Checker { committed: backup.entries.clone(), ..Checker::default() };
+    let (index, term) = (backup.entries.len() as u64 + 1, FIRST_RESTORE);
+    backup.entries.push(Entry { index, term, payload: "block".into(), ..Entry::default() });
+    backup.hard_state = HardState { term, vote: None, ..backup.hard_state };
+    backup.origin = DiskOrigin::Existing;
+    for member in [1, 2] {
+        cluster.replace_disk(member, backup.clone());
+        cluster.start_members(&[member]);
+        cluster.get_process(member).consensus.attest_disk();
+    }
+    (0..2).for_each(|_| cluster.assert_convergence());
+    cluster.partition(&given_up_members);
+    let is_reachable = |member: &u8| reachable_members.contains(member);
+    cluster.cut_links.retain(|link| !is_reachable(&link.0) && !is_reachable(&link.1));
+    given_up_members.into_iter().for_each(|it| cluster.get_member(it).is_unchecked = true);
+    cluster.start_members(&given_up_members);
+    for _ in 0..10 * cluster.options.election_ticks {
+        cluster.run_ticks(1);
+        let has_leader = given_up_members.iter().any(|&it| cluster.get_status(it).is_leader);
+        assert!(!has_leader, "a member that a restore gave up leads, with seed {seed}");
+    }
+    cluster.crash_members(&given_up_members);
+    cluster.assert_convergence();
+}
+
+#[test]
+fn proven_majority_of_a_lost_configuration_elects_no_leader_beside_a_restored_voter() {
+    (0..20).for_each(|seed| assert_no_leader_of_lost_configuration(&[2], seed));
+}
+
+/// A known issue: no input of these members differs from that of a majority in a partition.
+#[test]
+#[should_panic(expected = "a member that a restore gave up leads")]
+fn proven_majority_of_a_lost_configuration_elects_no_leader_in_a_partition() {
+    assert_no_leader_of_lost_configuration(&[], 0);
+}

@@ -2,6 +2,7 @@
 
 use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust, Urgency};
 
+use crate::checker::Checker;
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
 
@@ -226,8 +227,7 @@ fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
     cluster.assert_convergence();
 }
 
-#[test]
-fn election_by_an_attested_empty_disk_is_marked() {
+fn assert_marked_election_by_empty_disk(reports_attestation: bool) {
     for seed in 0..10 {
         let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
         cluster.crash_members(&[2]);
@@ -240,12 +240,26 @@ fn election_by_an_attested_empty_disk_is_marked() {
         cluster.wait_until(|cluster| {
             for packets in cluster.network.values_mut() {
                 packets.retain(|it| it.from == 0 || it.message.create_abstention(0, 0).is_none());
+                packets.retain(|it| reports_attestation || !it.message.is_attestation_notice());
             }
             cluster.find_leader().is_some()
         });
         cluster.assert_convergence();
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+        let marks = list_resumptions(&cluster);
+        assert_eq!(marks, [Resumption::Unconfirmed; 2], "marks of the election, seed {seed}");
     }
+}
+
+#[test]
+fn election_by_an_attested_empty_disk_is_marked() {
+    assert_marked_election_by_empty_disk(true);
+}
+
+/// A known issue: an attested voter of release 0.2 sends the same messages as a proven one.
+#[test]
+#[should_panic(expected = "marks of the election")]
+fn election_by_an_attested_empty_disk_of_an_earlier_release_is_marked() {
+    assert_marked_election_by_empty_disk(false);
 }
 
 #[test]
@@ -269,4 +283,25 @@ fn member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration() {
     cluster.wait_until(|cluster| cluster.find_leader().is_none());
     cluster.start_members(&[1, 2]);
     cluster.assert_convergence();
+}
+
+/// A known issue: a pause counts as no ticks, and only a candidate learns of an attestation.
+#[test]
+#[should_panic(expected = "no entry marks the attestation")]
+fn paused_leader_marks_its_resumption_with_an_attested_disk() {
+    let mut cluster = Cluster::start(Options::new(3));
+    let (leader, followers) = cluster.get_roles();
+    let committed = cluster.checker.committed.clone();
+    let paused_process = cluster.get_member(leader).process.take();
+    cluster.commit_proposal();
+    cluster.cut_power(&followers);
+    cluster.network.clear();
+    cluster.checker = Checker { committed, ..Checker::default() };
+    let mark_count = list_resumptions(&cluster).len();
+    cluster.replace_disk(followers[0], Disk::format(DiskOrigin::Replaced));
+    cluster.start_members(&followers[..1]);
+    cluster.get_process(followers[0]).consensus.attest_disk();
+    cluster.get_member(leader).process = paused_process;
+    cluster.commit_proposal();
+    assert!(list_resumptions(&cluster).len() > mark_count, "no entry marks the attestation");
 }
