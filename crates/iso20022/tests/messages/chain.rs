@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 
 use zledger_iso20022::{
-    Search, SearchResults, TransactionReport, create_lookup, create_query_search, create_search,
-    extend_lookup, extend_summary_lookup, resolve_payments,
+    Payment, Search, SearchResults, TransactionReport, create_lookup, create_query_search,
+    create_search, extend_lookup, extend_summary_lookup, resolve_payments,
 };
 use zledger_types::{
-    BankId, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status, Transfer,
-    TransferRecord,
+    BankId, PaymentKey, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Status,
+    Transfer, TransferRecord,
 };
 
 use crate::status::parse_query;
@@ -125,12 +125,7 @@ impl Chain {
         Vec::from_iter(reports.iter().map(|report| format_status(&report.status))).join(", ")
     }
 
-    /// Submits `message`, and returns `None` if it is refused.
-    pub fn create_reports(
-        &mut self,
-        ledger: &Ledger,
-        message: &str,
-    ) -> Option<Vec<TransactionReport>> {
+    fn run_lookups(&self, message: &str) -> (Vec<Payment>, PaymentRecords) {
         let mut payments = parse_payments(message).unwrap();
         let results = self.run_search(create_search(&payments), usize::MAX);
         extend_lookup(&mut payments, &results);
@@ -138,6 +133,21 @@ impl Chain {
         if extend_summary_lookup(&mut payments, &found) {
             found = self.find_payments(&create_lookup(&payments));
         }
+        (payments, found)
+    }
+
+    /// Returns the keys of the precondition under which `message` would be submitted.
+    pub fn list_precondition_keys(&self, message: &str) -> HashSet<PaymentKey> {
+        create_lookup(&self.run_lookups(message).0).keys.into_keys().collect()
+    }
+
+    /// Submits `message`, and returns `None` if it is refused.
+    pub fn create_reports(
+        &mut self,
+        ledger: &Ledger,
+        message: &str,
+    ) -> Option<Vec<TransactionReport>> {
+        let (mut payments, found) = self.run_lookups(message);
         resolve_payments(&mut payments, &found, RegionId(0), ledger.version);
         if payments
             .iter()

@@ -5,6 +5,7 @@ mod directory;
 mod forms;
 mod identity;
 mod payments;
+mod preconditions;
 mod queries;
 mod resends;
 mod routing;
