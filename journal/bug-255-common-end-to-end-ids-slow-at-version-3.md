@@ -12,7 +12,8 @@ With more, the precondition has the key of each `EndToEndId`, and reads all of i
 
 **Why it is open.** Omitting both guards at version 3 is unsafe. An attempt reads the version once, so one
 that began before the activation can be recorded after it, without an origin. If a concurrent, edited
-resend has that payment at another index, only these guards show the record to it.
+resend has that payment at an index over 256 lower (over 4 in a message with many `EndToEndId`), for example
+because it omits invalid payments, only these guards show the record to it.
 `a_delayed_version_2_record_at_another_index_fails_the_precondition` checks them. A fix must first make the
 leader refuse such a record after the activation; that was not attempted.
 

@@ -35,7 +35,12 @@ fn has_conflict(chain: &Chain, message: &str, ledger: &Ledger, concurrent_messag
 fn a_delayed_version_2_record_at_another_index_fails_the_precondition() {
     let ledger = Ledger { version: ProtocolVersion::V2, ..Ledger::new() };
     let payment = format_payment("EndToEndId=SALARY");
-    let original = format_message(&[payment.replace("Erika", "Max"), payment.clone()]);
+    // Invalid payments move the valid one past the ids of the resend's first lookup.
+    let mut payments = vec![payment.replace("</IntrBkSttlmAmt>", "00001</IntrBkSttlmAmt>"); 300];
+    payments.push(payment.clone());
+    let (original, mut chain) = (format_message(&payments), Chain::default());
+    chain.submit_message(&ledger, &original);
+    assert_eq!((chain.records.len(), chain.count_settled()), (1, 1));
     let resend = format_message(&[payment]);
     for chain in [Chain::default(), create_chain(&ledger, "EndToEndId=SALARY")] {
         assert!(has_conflict(&chain, &resend, &ledger, &original));
