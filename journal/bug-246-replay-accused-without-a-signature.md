@@ -21,4 +21,4 @@ weakened the report of real rollbacks. A separate file leaves the manifest's for
 and `part_of_an_earlier_export_does_not_accuse_its_region_of_a_rollback` in `crates/cli/tests/audit`.
 
 **Cost.** One more pass over a region's blocks after a broken rule. A real rollback has no region in an export of an earlier
-release, beside an unfinished extension, or beside the earlier copy of an omitted region.
+release, or beside the earlier copy of an omitted region.

@@ -86,8 +86,16 @@ impl Exporter<'_> {
         let (starts, statements) = self.attest_regions(&previous).await?;
         // A wrong trust root causes this, and must not leave a manifest of its ledger.
         ensure!(!statements.is_empty(), "no region was exported");
-        starts.save(self.directory)?;
-        self.manifest.borrow().save(progress_path)?;
+        // The start statements belong to `manifest.json`, which an extension replaces at its end.
+        let save_manifest = |manifest: &Manifest| {
+            starts.save(self.directory)?;
+            manifest.save(&path)
+        };
+        if *progress_path == path {
+            save_manifest(&self.manifest.borrow())?;
+        } else {
+            self.manifest.borrow().save(&extension_path)?;
+        }
         let heights = Vec::from_iter(self.manifest.borrow().regions.iter().map(|it| it.height));
         let count_missing = |it: &SignedStatement| {
             it.statement.blocks.size.saturating_sub(heights[it.statement.region.index()])
@@ -115,7 +123,7 @@ impl Exporter<'_> {
         if !is_finished {
             progress.save(&extension_path)?;
         }
-        manifest.save(&path)?;
+        save_manifest(&manifest)?;
         if is_finished && extension_path.try_exists()? {
             std::fs::remove_file(&extension_path)?;
         }

@@ -733,3 +733,19 @@ fn part_of_an_earlier_export_does_not_accuse_its_region_of_a_rollback() {
     std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
     expect_no_accusation();
 }
+
+#[test]
+fn failed_extension_keeps_the_proof_of_a_rollback() {
+    let mut chains = execute_rounds(8);
+    chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    let servers = Servers::start(chains);
+    let expect_rollback =
+        || servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "its chain ends before");
+    // The second iteration checks an export that a complete extension has written.
+    for _ in 0..2 {
+        servers.run_audit(EXPORT).expect_success();
+        expect_rollback();
+        servers.run_audit("export --output export --replica 5").expect_error("has no replica 5");
+        expect_rollback();
+    }
+}
