@@ -27,3 +27,7 @@ was dropped as malformed, and money was spent twice again. The notice now has th
 fate. And an attestation erased the stored fact that a disk is behind, so it outlasted a reboot. That is now erased
 only with the lasting proof. The tests are `voter_wait::election_by_an_attested_empty_disk_is_marked`, and
 `disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot` in `replica`.
+
+**Simulator.** Seed 28025375 then failed to elect a leader. An attested replica had led for an instant and restarted before
+a commit, which withdraws its attestation. The simulated operator took it for proven, and did not repeat the attestation that
+`waiting_for` asked for. It now does, only for a disk that it has attested before. The seed failed before that change, and passes.

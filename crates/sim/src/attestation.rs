@@ -41,7 +41,10 @@ impl World {
     fn attest_intact_disk(&self, address: Address) {
         let machine = &self.machines[address];
         let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
-        let is_intact = machine.trust == Trust::Unverified && machine.disk_fault.is_none();
+        // A restart before the first commit withdraws an attestation, even of a replica that has led.
+        let may_be_withdrawn = machine.trust == Trust::Proven && machine.has_been_attested.get();
+        let is_intact = (machine.trust == Trust::Unverified || may_be_withdrawn)
+            && machine.disk_fault.is_none();
         if !is_intact || service.get_leader().is_some() {
             return;
         }
@@ -52,6 +55,7 @@ impl World {
         let statement = DiskStatement { region, incarnation, time_ms: 0, reason };
         // A replica that is already proven refuses.
         let is_accepted = service.attest_disk(DiskAttestation::new(statement, &signer)).is_ok();
+        machine.has_been_attested.update(|it| it || is_accepted);
         self.coverage.count_if(is_accepted, Counter::Attestation);
     }
 }

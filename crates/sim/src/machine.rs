@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     pub has_corrupt_log: bool,
     /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
     has_destroyed_sector: bool,
+    /// Whether the operator has attested this machine's disk.
+    pub has_been_attested: std::cell::Cell<bool>,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
@@ -72,6 +74,7 @@ impl Machine {
             disk_fault: None,
             has_flipped_bit: false,
             has_destroyed_sector: false,
+            has_been_attested: false.into(),
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
