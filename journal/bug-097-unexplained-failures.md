@@ -37,3 +37,9 @@ The first was tried again on real processes, with three regions and 24 busy loop
 up for 3 s and down for 4 s. About half of the windows got a session, and the longest time without one was 16 s.
 Without the loops, every window got one. So a shortage of CPU does delay sessions, but the 56 s did not recur. Nothing
 was changed: a dialler [pauses on purpose](narrow-links.md) while its timers are late, and holds only wait.
+
+`paused_leaders_do_not_stall_a_drain_at_one_megabit` failed in that way once more, at a load average of about 90. The drain
+was at 51% when the test first saw 5%, and had ended before the third fault. The product did nothing wrong: the test's
+own check that each fault hits the drain failed. Even in passing runs the third fault came as late as 87%. Both tests at
+1 Mbit/s now drain 64,000 transfers instead of 40,000, with the same faults, assertions and timeouts. That widens the margin,
+but a long enough stall of the test still ends the drain early. A backlog for each fault would remove that dependence.

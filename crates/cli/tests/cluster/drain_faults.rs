@@ -34,12 +34,12 @@ async fn paused_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_leaders_do_not_stall_a_drain_at_one_megabit() {
-    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 40_000).await;
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 64_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn paused_leaders_do_not_stall_a_drain_at_one_megabit() {
-    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 40_000).await;
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 64_000).await;
 }
 
 /// Applies `fault` to the leader of the source, the destination and both. Each former leader
