@@ -40,6 +40,6 @@ was changed: a dialler [pauses on purpose](narrow-links.md) while its timers are
 
 `paused_leaders_do_not_stall_a_drain_at_one_megabit` failed in that way once more, at a load average of about 90. The drain
 was at 51% when the test first saw 5%, and had ended before the third fault. The product did nothing wrong: the test's
-own check that each fault hits the drain failed. Even in passing runs the third fault came as late as 87%. Both tests at
-1 Mbit/s now drain 64,000 transfers instead of 40,000, with the same faults, assertions and timeouts. That widens the margin,
-but a long enough stall of the test still ends the drain early. A backlog for each fault would remove that dependence.
+own check that each fault hits the drain failed. Even in passing runs the third fault came as late as 87%. A larger backlog
+was tried first, and a second reader refused it, because the race would remain. The workload is as before. Now a fault gets
+a new backlog if over 60% of the current one is final. That path passed in a run with the threshold at 20%.

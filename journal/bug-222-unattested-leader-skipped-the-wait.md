@@ -30,4 +30,4 @@ only with the lasting proof. The tests are `voter_wait::election_by_an_attested_
 
 **Simulator.** Seed 28025375 then failed to elect a leader. An attested replica had led for an instant and restarted before
 a commit, which withdraws its attestation. The simulated operator took it for proven, and did not repeat the attestation that
-`waiting_for` asked for. It now does, only for a disk that it has attested before. The seed failed before that change, and passes.
+`waiting_for` asked for. It now does, only for a disk that it has attested and that has executed nothing since; a second reader asked for that condition. The seed failed before that change, and passes.

@@ -42,7 +42,8 @@ impl World {
         let machine = &self.machines[address];
         let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
         // A restart before the first commit withdraws an attestation, even of a replica that has led.
-        let may_be_withdrawn = machine.trust == Trust::Proven && machine.has_been_attested.get();
+        let may_be_withdrawn =
+            machine.trust == Trust::Proven && machine.attested_height.get().is_some();
         let is_intact = (machine.trust == Trust::Unverified || may_be_withdrawn)
             && machine.disk_fault.is_none();
         if !is_intact || service.get_leader().is_some() {
@@ -55,7 +56,9 @@ impl World {
         let statement = DiskStatement { region, incarnation, time_ms: 0, reason };
         // A replica that is already proven refuses.
         let is_accepted = service.attest_disk(DiskAttestation::new(statement, &signer)).is_ok();
-        machine.has_been_attested.update(|it| it || is_accepted);
+        if is_accepted {
+            machine.attested_height.set(Some(service.get_status().height));
+        }
         self.coverage.count_if(is_accepted, Counter::Attestation);
     }
 }

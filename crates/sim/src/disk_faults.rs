@@ -22,10 +22,11 @@ impl World {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
+            if let Some(status) = status.filter(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
             {
+                machine.attested_height.get_mut().take_if(|height| status.height > *height);
                 machine.trust = Trust::Proven;
             }
         }

@@ -48,8 +48,8 @@ pub(crate) struct Machine {
     pub has_corrupt_log: bool,
     /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
     has_destroyed_sector: bool,
-    /// Whether the operator has attested this machine's disk.
-    pub has_been_attested: std::cell::Cell<bool>,
+    /// The executed height at the operator's last attestation, until the replica is ready above it.
+    pub attested_height: std::cell::Cell<Option<u64>>,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
@@ -74,7 +74,7 @@ impl Machine {
             disk_fault: None,
             has_flipped_bit: false,
             has_destroyed_sector: false,
-            has_been_attested: false.into(),
+            attested_height: None.into(),
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
@@ -92,6 +92,7 @@ impl Machine {
 
     pub fn format_disk(&mut self, origin: DiskOrigin, index_secret: [u8; 16]) {
         self.disk = MemoryDisk::new();
+        self.attested_height.set(None);
         let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
         format_directory(&disk, &self.signer, origin, index_secret).expect("the disk is empty");
     }

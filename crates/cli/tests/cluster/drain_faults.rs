@@ -20,6 +20,8 @@ const PAYEE: &str = "fra:1:1";
 /// Receives a transfer that is sent after the backlog.
 const LATE_PAYEE: &str = "fra:1:2";
 const LARGE_BACKLOG_COUNT: u64 = 100_000;
+/// A leader fault gets a new backlog once more than this share of the current one is final.
+const MAX_FAULT_PERCENT: u64 = 60;
 const FLAP_INTERVAL: Duration = Duration::from_secs(3);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -34,12 +36,12 @@ async fn paused_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_leaders_do_not_stall_a_drain_at_one_megabit() {
-    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 64_000).await;
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 40_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn paused_leaders_do_not_stall_a_drain_at_one_megabit() {
-    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 64_000).await;
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 40_000).await;
 }
 
 /// Applies `fault` to the leader of the source, the destination and both. Each former leader
@@ -55,12 +57,21 @@ async fn check_leader_faults(
     })
     .await;
     open_accounts(&cluster).await;
+    let mut buffered_count = backlog_count;
     let script = async |phases: &Phases| {
-        let backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
+        let mut backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
         phases.start_next().await;
         cluster.controller.heal(LINK, false).await.unwrap();
         backlog.wait_for_percent(5).await;
         for regions in [&["sg"][..], &["fra"], &["sg", "fra"]] {
+            // The drain continues while the test is descheduled, and could end before the fault.
+            if backlog.get_final_percent().await > MAX_FAULT_PERCENT {
+                backlog.wait_for_percent(100).await;
+                backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
+                buffered_count += backlog_count;
+                cluster.controller.heal(LINK, false).await.unwrap();
+                backlog.wait_for_percent(5).await;
+            }
             let (leaders, percent) = backlog.stop_leaders(regions, fault).await;
             backlog.wait_for_percent(percent + 5).await;
             apply_action(&cluster, &leaders, recovery).await;
@@ -69,7 +80,7 @@ async fn check_leader_faults(
         backlog.wait_for_percent(100).await;
     };
     cluster.run_under_load(&["outage", "drain"], script).await;
-    assert_eq!(cluster.get_balances(PAYEE).await, (backlog_count, 0));
+    assert_eq!(cluster.get_balances(PAYEE).await, (buffered_count, 0));
     cluster.check_invariants().await;
 }
 
