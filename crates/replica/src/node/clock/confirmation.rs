@@ -7,11 +7,11 @@
 
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
 
-use super::RegionClock;
 use super::record::RESTORED_SAMPLE_KEY;
 use super::rounds::MAX_VOTER_AGE_MS;
 use super::sample::{Reading, Sample, find_median};
 use super::step_filter::STEP_DELAY_MS;
+use super::{MAX_REGION_AGE_MS, RegionClock};
 
 /// An agreed time that continues no reference.
 pub(super) struct Step {
@@ -37,10 +37,11 @@ impl RegionClock {
     pub(super) fn update_reference(&mut self, now: Now) {
         let create_sample = |reading| Sample::new(reading, 0, 0, now.monotonic_ms());
         let reference = self.read_reference(now);
-        if self
-            .reference
-            .is_some_and(|it| self.has_missed_time(it.get_reading(now.monotonic_ms()), now))
-        {
+        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
+        // After a pause of this machine, the voters are also ahead of what they had before.
+        let is_superseded = (self.superseded_reference.zip(reference))
+            .is_some_and(|(it, median)| it.get_reading(now.monotonic_ms()).is_near(median));
+        if !is_superseded && own.is_some_and(|it| self.has_missed_time(it, now)) {
             self.reference = reference.map(create_sample);
             self.expire_region_samples(now);
         }
@@ -63,14 +64,29 @@ impl RegionClock {
         let confirmed = confirmed.map(|it| later.unwrap_or(it));
         self.reference =
             confirmed.map(create_sample).or(self.reference).or(reference.map(create_sample));
+        self.record_correction(own, now);
         self.is_witnessed = self.reference.is_some_and(|own| {
             let own = own.get_reading(now.monotonic_ms());
             self.is_witnessed || self.read_regions(now).iter().any(|it| it.is_near(own))
         });
     }
 
+    /// Remembers the later references, if the own one no longer continues `previous`.
+    fn record_correction(&mut self, previous: Option<Reading>, now: Now) {
+        let monotonic_ms = now.monotonic_ms();
+        self.superseded_reference.take_if(|it| it.get_age_ms(monotonic_ms) > MAX_REGION_AGE_MS);
+        let own = self.reference.map(|it| it.get_reading(monotonic_ms));
+        if own.zip(previous).map_or(own != previous, |(own, it)| !own.is_near(it))
+            && let Some(later) = (self.list_references(now).chain(previous))
+                .filter(|it| own.is_none_or(|own| it.is_ahead_of(own)))
+                .reduce(Reading::extend_to)
+        {
+            self.superseded_reference = Some(Sample::new(later, 0, 0, monotonic_ms));
+        }
+    }
+
     /// Returns whether a voter's `reference` is behind the own or the median one, and behind the clocks.
-    /// Its monotonic clock has then stood still, and its samples of the regions are behind as well.
+    /// Its monotonic clock may then have stood still, so that its samples of the regions are behind as well.
     pub(super) fn has_missed_time(&self, reference: Reading, now: Now) -> bool {
         let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
         self.read_reference(now).into_iter().chain(own).any(|it| it.is_ahead_of(reference))

@@ -104,6 +104,10 @@ pub(crate) struct RegionClock {
     /// By replica, the time that its loaded record and its uptime predict.
     predictions: BTreeMap<u8, Sample>,
     voter_references: BTreeMap<u8, Sample>,
+    /// By voter, the monotonic time since which its reference has been behind by the same amount.
+    behind_since_ms: BTreeMap<u8, u64>,
+    /// The later reference that voters had when this replica last corrected its own.
+    superseded_reference: Option<Sample>,
     step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
     own_clock: StepFilter,
@@ -130,6 +134,8 @@ impl RegionClock {
             witnessed_time: None,
             predictions: BTreeMap::new(),
             voter_references: BTreeMap::new(),
+            behind_since_ms: BTreeMap::new(),
+            superseded_reference: None,
             step: None,
             regions: BTreeMap::new(),
             own_clock: StepFilter::new(now),
@@ -237,16 +243,40 @@ impl RegionClock {
         if !self.rounds.record_reading(from, reading, requested_at_ms, now) {
             return;
         }
+        let previous = self.voter_references.get(&from).copied();
         if let Some((reference, is_witnessed)) = reference {
             let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
             self.is_witnessed |= is_witnessed && own.is_none_or(|it| it.is_near(reference));
             record_sample(&mut self.voter_references, from, (reference, 0), requested_at_ms, now);
         }
-        let is_trusted = !reference.is_some_and(|(it, _)| self.has_missed_time(it, now));
-        for (region, reading, age_ms) in regions.into_iter().filter(|_| is_trusted) {
+        let behind_since_ms = self.track_voter_lag(from, previous, reference.map(|it| it.0), now);
+        // A sample that a pause has made late is from before its sender was found to be behind.
+        let is_trusted = |age_ms: u64| {
+            behind_since_ms
+                .is_none_or(|it| it + CLOCK_TOLERANCE_MS < requested_at_ms.saturating_sub(age_ms))
+        };
+        for (region, reading, age_ms) in regions.into_iter().filter(|it| is_trusted(it.2)) {
             record_sample(&mut self.regions, region, (reading, age_ms), requested_at_ms, now);
         }
         self.update_reference(now);
+    }
+
+    /// Returns the monotonic time since which the `reference` of `voter` has been behind, if it is.
+    /// Its machine was then paused, or the other regions corrected it. `previous` is its last one.
+    fn track_voter_lag(
+        &mut self,
+        voter: u8,
+        previous: Option<Sample>,
+        reference: Option<Reading>,
+        now: Now,
+    ) -> Option<u64> {
+        let known_ms = self.behind_since_ms.remove(&voter);
+        let reference = reference.filter(|it| self.has_missed_time(*it, now))?;
+        let is_continued =
+            previous.is_some_and(|it| it.get_reading(now.monotonic_ms()).is_near(reference));
+        let since_ms = known_ms.filter(|_| is_continued).unwrap_or(now.monotonic_ms());
+        self.behind_since_ms.insert(voter, since_ms);
+        Some(since_ms)
     }
 
     pub fn handle_region_reply(&mut self, from: RegionId, reply: ClockReply, now: Now) {

@@ -606,6 +606,84 @@ fn voter_whose_clocks_both_stopped_sets_no_time_back_while_another_is_down() {
     assert_eq!(measure_bounds(&healthy, 33_000), None);
 }
 
+/// Runs one round of each of `clocks`, whose wall clocks have `offsets_ms`, over an instant network.
+fn exchange_samples(clocks: &mut [RegionClock], elapsed_ms: u64, offsets_ms: &[i64]) {
+    let get_now = |index: usize| create_now(elapsed_ms, offsets_ms[index]);
+    for index in 0..clocks.len() {
+        let voters = clocks[index].voters.clone();
+        clocks[index].start_round(voters, false, 2, get_now(index));
+        for other in (0..clocks.len()).filter(|&it| it != index) {
+            let reply = clocks[other].create_replica_reply(elapsed_ms, get_now(other));
+            let reply = clocks[other].add_reference(reply, get_now(other));
+            clocks[index].handle_replica_reply(other as u8, reply, get_now(index));
+        }
+    }
+}
+
+#[test]
+fn connected_region_does_not_return_to_accepted_clocks_that_are_ahead() {
+    const LEAD_MS: i64 = 10_000;
+    for (voter_count, running_count, leader_offset_ms, is_witnessed) in [
+        (3, 3, LEAD_MS, false),
+        (3, 3, 0, false),
+        (3, 2, LEAD_MS, false),
+        (3, 3, LEAD_MS, true),
+        (7, 7, LEAD_MS, false),
+        (7, 7, 0, true),
+    ] {
+        let mut offsets_ms = vec![LEAD_MS; running_count.into()];
+        offsets_ms[0] = leader_offset_ms;
+        let create_voter = |it: u8| {
+            let now = create_now(0, offsets_ms[usize::from(it)]);
+            RegionClock::new(3, it, (0..voter_count).collect(), now)
+        };
+        let mut clocks: Vec<_> = (0..running_count).map(create_voter).collect();
+        exchange_samples(&mut clocks, 0, &offsets_ms);
+        clocks[0].accept_clocks(create_now(0, leader_offset_ms));
+        clocks[0].is_witnessed = is_witnessed;
+        exchange_samples(&mut clocks, 1000, &offsets_ms);
+        for second in 2..80 {
+            sample_regions(&mut clocks[0], 1000 * second - 500, &[0, 0]);
+            exchange_samples(&mut clocks, 1000 * second, &offsets_ms);
+            // The followers get the samples from the leader.
+            let checked_count = if second < 6 { 1 } else { clocks.len() };
+            for (index, clock) in
+                clocks.iter().enumerate().take(checked_count).filter(|_| second > 2)
+            {
+                let (_, error_ms) = measure_error(clock, 1000 * second, offsets_ms[index]);
+                assert_eq!(
+                    (error_ms.abs() <= 200, measure_bounds(clock, 1000 * second)),
+                    (true, None),
+                    "voter {index} of {offsets_ms:?} is {error_ms} ms ahead after {second} s"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn samples_of_a_voter_whose_clocks_stop_twice_are_never_trusted() {
+    let [mut healthy, mut frozen] = [(); 2].map(|()| create_confirmed_clock(3));
+    for second in 0..10 {
+        sample_voters(&mut healthy, 30_500 + 1000 * second, &[0]);
+        relay_reference(&mut healthy, 1, &frozen, create_now(500 + 1000 * second, 0));
+        assert_eq!(
+            healthy
+                .read_regions(healthy.last_round_start)
+                .iter()
+                .filter(|it| it.latest_ms < healthy.last_round_start.unix_ms)
+                .count(),
+            0
+        );
+    }
+    // It takes correct samples, and then misses another 10 s.
+    sample_regions(&mut frozen, 10_000, &[30_000, 30_000]);
+    sample_voters(&mut healthy, 50_500, &[0]);
+    relay_reference(&mut healthy, 1, &frozen, create_now(10_500, 0));
+    let now = healthy.last_round_start;
+    assert!(healthy.read_regions(now).iter().all(|it| it.latest_ms >= now.unix_ms));
+}
+
 /// Returns the latest time that a voter of three considers possible, relative to the true time,
 /// `elapsed_ms` after both its clocks have stood still for 30 s. One other voter is down.
 fn measure_latest_time_after_freeze(elapsed_ms: u64) -> i64 {
