@@ -99,17 +99,16 @@ impl Executor {
         // While ledger time stands still, only the leader can tell that a block is new, and charges it.
         let ledger_ms = get_unix_ms(header.time_ms);
         let is_dated = get_unix_ms(block.time_ms) + CLOCK_TOLERANCE_MS >= ledger_ms;
-        limiter.record_block(
-            &self.ledger,
-            events,
-            if is_dated { ledger_ms } else { now.unix_ms },
-            now,
-        );
-        if !is_dated
-            && (entry.index <= self.context.recovered_height
-                || !self.context.consensus_status.lock().is_leader)
-        {
-            limiter.expire_usage();
+        if is_dated {
+            limiter.record_block(&self.ledger, events, ledger_ms, now);
+        } else if !block.requests.is_empty() {
+            // An entry without a payload, such as a leader's first, has no time either.
+            limiter.record_block(&self.ledger, events, now.unix_ms, now);
+            if entry.index <= self.context.recovered_height
+                || !self.context.consensus_status.lock().is_leader
+            {
+                limiter.expire_usage();
+            }
         }
         if block.is_sealed {
             limiter.record_storage(&health.get_status(now.monotonic_us / 1000));

@@ -192,6 +192,34 @@ fn bank_limit_holds_while_the_time_is_paused_and_after_a_replay_of_that_period()
     submit_to(&mut region, follower).unwrap();
 }
 
+#[test]
+fn bank_limit_holds_after_leader_changes() {
+    let mut region = create_region();
+    // A restarted replica knows only the usage after its snapshot.
+    region.machines.iter_mut().for_each(|machine| machine.is_maintenance_stalled = true);
+    let leader = region.wait_for_leader();
+    let values = vec![(Limit::WritesPerSecond, Some(1)), (Limit::WriteBurst, Some(50))];
+    let action = AdminAction::SetLimits(LimitChange { bank: None, values });
+    region.submit(leader, build_command(99, action)).unwrap();
+    let count_accepted = |region: &mut Region| {
+        (0..100).take_while(|_| submit_transfer(region, None).is_ok()).count()
+    };
+    assert!(count_accepted(&mut region) >= 45);
+    let start_ms = get_true_time_ms(&region);
+    // Each restarted leader replays the first entries of its successors.
+    for _ in 0..3 {
+        let leader = region.wait_for_leader();
+        region.kill(leader);
+        region.wait_for_leader();
+        region.run_for(3000);
+        region.start(leader);
+        region.wait_until("the replica is ready", |region| region.is_ready(leader));
+    }
+    let accepted_count = count_accepted(&mut region) as u64;
+    let allowed_count = (get_true_time_ms(&region) - start_ms) / 1000 + 2;
+    assert!(accepted_count <= allowed_count, "accepted {accepted_count} of {allowed_count}");
+}
+
 /// A known issue. The limit's end is a ledger time.
 #[test]
 #[should_panic(expected = "the drain limit has not ended")]
