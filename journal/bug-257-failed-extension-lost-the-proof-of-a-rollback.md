@@ -7,10 +7,11 @@ unchanged earlier export reported the rollback without a region. The exit status
 
 **Cause.** An extension replaced `start-statements.json` when it began, but `manifest.json` only when it ended.
 
-**Fix.** One function writes both files: at the start of a first export, and at the end of every export.
+**Fix.** One function writes both files: at the start of a first export, and at the end of every export. That left a crash
+between the two files, which a review of the fix named. So an extension first copies the statements that belong to the
+manifest to `previous-start-statements.json`, and `replay` uses the file whose hash is the nonce of a statement in the manifest.
 
-**Test.** `failed_extension_keeps_the_proof_of_a_rollback` in `crates/cli/tests/audit`.
+**Tests.** `failed_extension_keeps_the_proof_of_a_rollback` and
+`extension_that_stops_before_its_manifest_keeps_the_proof_of_a_rollback` in `crates/cli/tests/audit`. Each failed without its part.
 
-**Limit.** The files are replaced one after the other. After a crash or a write error between the two, `replay` reports the
-rollback without a region until the next complete export. Such a pair cannot accuse an honest region, because the nonce of the
-signed statement must be the hash over the file's statements.
+**Cost.** One more small file in an export that was extended.

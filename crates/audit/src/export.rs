@@ -71,6 +71,9 @@ impl Exporter<'_> {
             if saved_path.try_exists()? {
                 let (saved, statements) = Manifest::load(saved_path, genesis)?;
                 if *saved_path == path {
+                    let signed = Vec::from_iter(statements.iter().flatten().copied());
+                    let starts = StartStatements::load(self.directory, &signed);
+                    starts.save_as_previous(self.directory)?;
                     let rows = saved.regions.iter().cloned().zip(&statements);
                     complete_rows.extend(rows.filter_map(|(row, signed)| {
                         let statement = signed.as_ref()?.statement;

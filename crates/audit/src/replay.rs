@@ -163,7 +163,7 @@ pub fn replay_export(
             it.kind != FindingKind::RuleViolation || !it.accuses_region(genesis, region)
         });
     }
-    let starts = StartStatements::load(directory);
+    let starts = StartStatements::load(directory, &statements);
     let checks =
         CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions };
     // Evidence comes first, because it explains what the other regions have recorded.

@@ -13,21 +13,41 @@ use crate::readable::{decode_evidence, encode_base64};
 use crate::{Challenge, Witness};
 
 const FILE_NAME: &str = "start-statements.json";
+const PREVIOUS_FILE_NAME: &str = "previous-start-statements.json";
 
 /// The statements with which an export began.
 pub(crate) struct StartStatements(pub Vec<SignedStatement>);
 
 impl StartStatements {
-    /// A missing or invalid file proves no order, and gives no statement.
-    pub fn load(directory: &Path) -> Self {
-        let texts: Vec<String> =
-            zledger_config::read_json(&directory.join(FILE_NAME)).unwrap_or_default();
-        Self(texts.iter().flat_map(|text| decode_evidence(text)).collect())
+    /// Loads the statements whose hash is the nonce of one of `manifest_statements`. A missing or
+    /// invalid file proves no order, and gives no statement.
+    pub fn load(directory: &Path, manifest_statements: &[SignedStatement]) -> Self {
+        let read_file = |name: &str| {
+            let texts: Vec<String> =
+                zledger_config::read_json(&directory.join(name)).unwrap_or_default();
+            Self(texts.iter().flat_map(|text| decode_evidence(text)).collect())
+        };
+        let is_matching = |starts: &Self| {
+            let nonce = starts.create_challenge().compute_hash();
+            manifest_statements.iter().any(|it| it.statement.nonce == nonce)
+        };
+        let mut candidates = [FILE_NAME, PREVIOUS_FILE_NAME].into_iter().map(read_file);
+        candidates.find(is_matching).unwrap_or(Self(Vec::new()))
     }
 
     pub fn save(&self, directory: &Path) -> Result<()> {
+        self.write_file(&directory.join(FILE_NAME))
+    }
+
+    /// Keeps the earlier manifest's proof, because an extension can stop after it has replaced the
+    /// start statements and before it has replaced the manifest.
+    pub fn save_as_previous(&self, directory: &Path) -> Result<()> {
+        self.write_file(&directory.join(PREVIOUS_FILE_NAME))
+    }
+
+    fn write_file(&self, path: &Path) -> Result<()> {
         let texts = Vec::from_iter(self.0.iter().map(encode_base64));
-        Ok(zledger_config::write_json(&directory.join(FILE_NAME), &texts)?)
+        Ok(zledger_config::write_json(path, &texts)?)
     }
 
     /// Needs no salt, because the nonce of each statement is random.

@@ -732,6 +732,8 @@ fn part_of_an_earlier_export_does_not_accuse_its_region_of_a_rollback() {
     expect_no_accusation();
     std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
     expect_no_accusation();
+    std::fs::remove_file(servers.get_path("export/previous-start-statements.json")).unwrap();
+    expect_no_accusation();
 }
 
 #[test]
@@ -747,5 +749,21 @@ fn failed_extension_keeps_the_proof_of_a_rollback() {
         expect_rollback();
         servers.run_audit("export --output export --replica 5").expect_error("has no replica 5");
         expect_rollback();
+    }
+}
+
+#[test]
+fn extension_that_stops_before_its_manifest_keeps_the_proof_of_a_rollback() {
+    let mut chains = execute_rounds(8);
+    chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_success();
+    let manifest_path = servers.get_path("export/manifest.json");
+    let manifest = std::fs::read(&manifest_path).unwrap();
+    // The second iteration begins with start statements that do not belong to the manifest.
+    for _ in 0..2 {
+        servers.run_audit(EXPORT).expect_success();
+        std::fs::write(&manifest_path, &manifest).unwrap();
+        servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "its chain ends before");
     }
 }
