@@ -1,12 +1,13 @@
 //! Starts or extends a backup, from a running region or from the disk of a stopped replica.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::{Instant, sleep_until};
-use zledger_client::Client;
+use tokio::time::{Instant, sleep, sleep_until};
+use zledger_client::{Client, Error};
 use zledger_consensus::Entry;
 use zledger_replica::LogPage;
 use zledger_types::encoding::Format;
@@ -18,6 +19,7 @@ use crate::{Archive, Progress};
 
 /// How much of its earlier files one online run verifies. It lets a backup of any size run often.
 const SCRUB_BYTES: u64 = 256 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Copies the blocks up to the region's latest certified head, at no more than `bytes_per_second`.
 /// `replica_indexes` lists the region's replicas, of which the followers are asked first.
@@ -31,12 +33,15 @@ pub async fn copy_from_cluster(
     archive.scrub_files(SCRUB_BYTES)?;
     let region = &archive.manifest.region.clone();
     let encoded_head = client.get_certified_head(region).await?.head;
-    let last_height = decode_head(&encoded_head)?.head.height();
+    let head = decode_head(&encoded_head)?.head;
+    ensure!(head.region == archive.region, describe_wrong_url(region));
+    let last_height = head.height();
     let leader = client.get_status(region).await?.leader.map(usize::from);
-    let followers = replica_indexes.rev().filter(|&index| Some(index) != leader);
-    let followers = followers.map(|index| client.pin_replica(region, index));
-    let clients = followers.chain([Ok(client.clone())]).collect::<Result<_, _>>()?;
-    let mut source = Source { region, clients, bytes_per_second };
+    let mut indexes = Vec::from_iter(replica_indexes.rev());
+    indexes.sort_by_key(|&index| Some(index) == leader);
+    let clients = indexes.into_iter().map(|index| client.pin_replica(region, index));
+    let clients = clients.collect::<Result<_, _>>()?;
+    let mut source = Source { region, clients, is_region_checked: false, bytes_per_second };
 
     if let Some(last) = archive.read_last_entry()? {
         let actual = source.read_page(last.index, last.index).await;
@@ -106,25 +111,60 @@ fn check_continuation(last: &Entry, actual: Option<&Entry>) -> Result<()> {
     Ok(())
 }
 
+fn describe_wrong_url(region: &str) -> String {
+    format!("a URL of region {region} in the cluster file leads to another region")
+}
+
 struct Source<'a> {
     region: &'a str,
-    /// In order of preference. The last one retries on every replica.
-    clients: Vec<Client>,
+    /// One for each replica, in order of preference.
+    clients: VecDeque<Client>,
+    /// Whether the first client's replica has named `region` since that client became the first.
+    is_region_checked: bool,
     bytes_per_second: u64,
 }
 
 impl Source<'_> {
-    /// Drops each client that fails, except the last.
+    /// Tries each replica. Repeats that until the clients' timeout while one is unavailable.
     async fn read_page(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
         let start_time = Instant::now();
-        let page = loop {
-            match self.clients[0].get_log_page(self.region, first, last).await {
-                Err(_) if self.clients.len() > 1 => _ = self.clients.remove(0),
-                result => break result?,
+        loop {
+            let mut messages = Vec::new();
+            let mut is_retryable = false;
+            for _ in 0..self.clients.len() {
+                match self.request_page(first, last).await {
+                    Ok(page) => {
+                        let seconds = page.as_ref().len() as f64 / self.bytes_per_second as f64;
+                        sleep_until(start_time + Duration::from_secs_f64(seconds)).await;
+                        return Ok(LogPage::decode(page.as_ref())?.0);
+                    }
+                    Err(error) => {
+                        is_retryable |= matches!(error, Error::Unavailable(_))
+                            || error.get_problem().is_some_and(|it| it.status == 429);
+                        messages.push(error.to_string());
+                    }
+                }
+                self.clients.rotate_left(1);
+                self.is_region_checked = false;
             }
-        };
-        let duration = Duration::from_secs_f64(page.len() as f64 / self.bytes_per_second as f64);
-        sleep_until(start_time + duration).await;
-        Ok(LogPage::decode(&page)?.0)
+            let has_time = start_time.elapsed() < self.clients[0].get_timeout();
+            ensure!(is_retryable && has_time, messages.join("; "));
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// A page names no region, so its replica is asked for that first.
+    async fn request_page(
+        &mut self,
+        first: u64,
+        last: u64,
+    ) -> Result<impl AsRef<[u8]> + use<>, Error> {
+        let client = &self.clients[0];
+        if !self.is_region_checked && *client.get_status(self.region).await?.region != *self.region
+        {
+            return Err(Error::InvalidReply(describe_wrong_url(self.region)));
+        }
+        self.is_region_checked = true;
+        client.get_log_page(self.region, first, last).await
     }
 }

@@ -11,6 +11,7 @@ use serde_json::Value;
 use zledger_backup::{Archive, RestoreOptions, restore_backup};
 use zledger_client::FeedQuery;
 use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
+use zledger_config::ClusterFile;
 use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
@@ -62,6 +63,27 @@ async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
     (cluster, replicas)
+}
+
+#[tokio::test]
+async fn url_of_another_region_is_no_source_of_a_backup() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
+    let path = cluster.get_directory().join("misdirected.json");
+    let mut file = ClusterFile::load(&cluster.get_directory().join("cluster.json")).unwrap();
+    let foreign_replica = file.regions["fra"].replicas[0].clone();
+    file.regions.get_mut("sg").unwrap().replicas.push(foreign_replica);
+    file.save(&path).unwrap();
+    let create = "backup create backup --region sg --cluster misdirected.json";
+    cluster.run_json(create).await;
+    cluster.run_json(VERIFY).await;
+
+    file.regions.get_mut("sg").unwrap().replicas.remove(0);
+    file.save(&path).unwrap();
+    assert_refusal(&cluster, create, "leads to another region").await;
+    cluster.run_json(VERIFY).await;
 }
 
 #[tokio::test]
