@@ -104,13 +104,21 @@ impl FileSystemDisk {
         Ok(self.path.join(name))
     }
 
+    /// A device's error is a disk failure for a writer. A reader only loses that one file.
+    fn check_open_result<T>(&self, path: &Path, result: io::Result<T>) -> io::Result<T> {
+        let result = result.map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::IO | Errno::UCLEAN) if !self.are_files_writable => {
+                classify_read_error(error)
+            }
+            _ => error,
+        });
+        self.failure_handler.check_result("open", path, result)
+    }
+
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-        let file = self.failure_handler.check_result(
-            "open",
-            &path,
-            options.read(true).write(self.are_files_writable).open(&path),
-        )?;
+        let result = options.read(true).write(self.are_files_writable).open(&path);
+        let file = self.check_open_result(&path, result)?;
         Ok(Arc::new(FileSystemFile {
             path,
             file,
@@ -278,5 +286,25 @@ fn classify_read_error(error: io::Error) -> io::Error {
 fn add_context(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
         io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_inode_is_damage_only_on_a_read_only_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_damage_flags = |disk: FileSystemDisk| {
+            [Errno::IO, Errno::UCLEAN, Errno::ACCESS, Errno::MFILE].map(|errno| {
+                let result = disk.check_open_result::<()>(Path::new("identity"), Err(errno.into()));
+                result.unwrap_err().kind() == io::ErrorKind::InvalidData
+            })
+        };
+        let open_disk = || FileSystemDisk::new(directory.path()).unwrap();
+        assert_eq!(list_damage_flags(open_disk()), [false; 4]);
+        let flags = list_damage_flags(open_disk().with_read_only_files());
+        assert_eq!(flags, [true, true, false, false]);
     }
 }
