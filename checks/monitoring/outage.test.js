@@ -400,6 +400,17 @@ test("with all links cut, the conservation is marked as stale", async () => {
   await saveScreenshot("cut");
 });
 
+test("conservation has the age of a region that the cluster file lacks", async () => {
+  const { child, url } = await cluster.startConsole(
+    "operator",
+    cluster.writeFileWithoutRegion("va"),
+  );
+  const partialPage = await openPage(url);
+  await waitForText("#conservation", /Figures of.*va stale: \d+ s ago/s, partialPage);
+  child.kill();
+  await partialPage.close();
+});
+
 test("a region without a quorum blocks its links, and is not searched", async () => {
   isLoadRunning = false;
   await load;
