@@ -85,9 +85,7 @@ pub(crate) async fn run_sampler(
         let mut observations = observations.lock();
         for ((region, local_p99_ms), checkpoint) in replicas.keys().zip(latencies).zip(checkpoints)
         {
-            let links = overview.links.iter().filter(|link| link.source == *region);
-            let has_answered = overview.summaries[region].observed_at == Some(overview.time);
-            let buffered_count = has_answered.then(|| links.map(|it| it.link.buffered_count).sum());
+            let buffered_count = overview.sum_current_backlog(region);
             let time_ms = overview.time.as_millisecond();
             observations
                 .history

@@ -121,6 +121,8 @@ fn links_of_a_replica_that_does_not_commit_have_the_age_of_its_head() {
         let expected = head_age_ms.map(|it| overview.time - std::time::Duration::from_millis(it));
         let [stale, current] = &overview.links[..] else { panic!("{:?}", overview.links) };
         assert!(stale.is_stale && !current.is_stale);
+        let backlogs = ["sg", "va"].map(|region| overview.sum_current_backlog(region));
+        assert_eq!(backlogs, [None, Some(0)], "the chart would show a stale backlog as current");
         assert_eq!(json!(stale.observed_at), json!(expected));
     }
 }
