@@ -19,12 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::sockopt;
+use rustls::CertificateError;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::error::Elapsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_http::{HandshakeListener, PendingConnection};
@@ -48,6 +49,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// A replica that is not yet added is refused for as long as it waits.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+/// A replica that was seen running counts as running for this long, because a restart closes its
+/// port. One whose disk is full restarts repeatedly.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+/// A proxy whose replica is down closes a connection within this time.
+const PROXY_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends a connection whose peer vanished, instead of backing off for minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// On an idle connection, Linux checks [`SILENCE_TIMEOUT`] only when the next keep-alive probe is
@@ -151,6 +157,8 @@ struct Dialer {
     frames: mpsc::UnboundedReceiver<Frame>,
     /// The last value of [`NodeInput::PeerListening`].
     is_listening: bool,
+    /// When a connection last showed that the replica runs.
+    last_seen_time: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -205,6 +213,7 @@ impl PeerNetwork {
                     connector: connector.clone(),
                     frames,
                     is_listening: false,
+                    last_seen_time: None,
                 });
             }
         }
@@ -241,6 +250,7 @@ impl Dialer {
                 Ok(Ok((stream, version, peer))) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream, version, &peer, &ports).await;
+                    self.last_seen_time = Some(Instant::now());
                 }
                 Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
                     if !std::mem::replace(&mut has_logged_refusal, true) {
@@ -248,7 +258,11 @@ impl Dialer {
                     }
                     delay = REFUSAL_DELAY;
                 }
-                Ok(Err(_)) => self.report_listening(false, &ports),
+                Ok(Err(_)) => {
+                    if self.last_seen_time.is_none_or(|time| time.elapsed() >= RESTART_TIMEOUT) {
+                        self.report_listening(false, &ports);
+                    }
+                }
                 // The replica is starting or paused.
                 Err(_) => {}
             }
@@ -278,12 +292,18 @@ impl Dialer {
         match stream.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(stream) => {
                 self.report_listening(true, ports);
-                timeout(HANDSHAKE_TIMEOUT, self.complete_handshake(stream)).await
+                let start_time = Instant::now();
+                let result = timeout(HANDSHAKE_TIMEOUT, self.complete_handshake(stream)).await;
+                if let Ok(Err(error)) = &result
+                    && !is_from_running_replica(error, start_time.elapsed())
+                {
+                    return result;
+                }
+                self.last_seen_time = Some(Instant::now());
+                result
             }
-            Err(error) => {
-                self.report_listening(false, ports);
-                Ok(Err(error))
-            }
+            // The caller must not take it for a refused key.
+            Err(error) => Ok(Err(io::Error::other(error))),
         }
     }
 
@@ -460,6 +480,18 @@ impl Acceptor {
     }
 }
 
+/// Returns whether a handshake that failed with `error` after `duration` shows that the dialled
+/// replica runs. A proxy also accepts connections, and another replica may have taken over the address.
+fn is_from_running_replica(error: &io::Error, duration: Duration) -> bool {
+    match error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()) {
+        Some(rustls::Error::InvalidCertificate(cause)) => !matches!(
+            cause,
+            CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }
+        ),
+        _ => error.kind() == io::ErrorKind::PermissionDenied || duration >= PROXY_CLOSE_TIMEOUT,
+    }
+}
+
 /// The rotation of the leader's key must not look like its failure.
 fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
     if cause.kind() != io::ErrorKind::PermissionDenied {
@@ -496,6 +528,24 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_proxy_or_another_server_does_not_count_as_the_running_replica() {
+        let create_error = |cause| {
+            io::Error::new(io::ErrorKind::InvalidData, rustls::Error::InvalidCertificate(cause))
+        };
+        for (error, duration, expected) in [
+            (create_error(CertificateError::Expired), Duration::ZERO, true),
+            (create_error(CertificateError::UnknownIssuer), Duration::ZERO, true),
+            (create_error(CertificateError::NotValidForName), PROXY_CLOSE_TIMEOUT, false),
+            (io::ErrorKind::PermissionDenied.into(), Duration::ZERO, true),
+            (io::ErrorKind::UnexpectedEof.into(), Duration::ZERO, false),
+            (io::ErrorKind::ConnectionReset.into(), Duration::ZERO, false),
+            (io::ErrorKind::ConnectionReset.into(), PROXY_CLOSE_TIMEOUT, true),
+        ] {
+            assert_eq!(is_from_running_replica(&error, duration), expected, "{error} {duration:?}");
+        }
+    }
 
     #[tokio::test]
     async fn idle_connection_is_probed_repeatedly_within_the_silence_timeout() {

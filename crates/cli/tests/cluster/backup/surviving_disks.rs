@@ -1,10 +1,12 @@
 //! A region's restore keeps the blocks of a surviving disk, in whatever order its steps are run.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
+use zledger_config::{CertificateAuthority, layout};
 use zledger_testbed::ReplicaName;
 
 use super::{
@@ -12,14 +14,17 @@ use super::{
     restore_single_replica,
 };
 use crate::storage_faults::run_server_command;
-use crate::support::{TestCluster, build_transfer, wait_until};
+use crate::support::{TestCluster, build_transfer, compile_shim, wait_until};
 
 const CHECK: &str = "backup check backup";
 const LATER_BLOCKS: &str = "after the backup's height";
 
 /// Returns a stopped region whose first replica has a transfer of 7 that the backup lacks.
 async fn stop_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
-    let cluster = TestCluster::start(&["sg"], replica_count).await;
+    stop_after_backup(TestCluster::start(&["sg"], replica_count).await).await
+}
+
+async fn stop_after_backup(cluster: TestCluster) -> (TestCluster, Vec<ReplicaName>) {
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
     back_up(&cluster).await;
@@ -298,6 +303,17 @@ async fn attested_majority_does_not_override_a_host_whose_log_is_under_repair() 
     assert_leaderless(&cluster, &replicas).await;
 }
 
+/// Replaces the record of `replica` with a pipe, which blocks its start like a slow disk. Returns
+/// the record's path and its new one.
+pub(super) fn block_start(cluster: &TestCluster, replica: &ReplicaName) -> (PathBuf, PathBuf) {
+    let key_path = cluster.load_config(replica).signing_key;
+    let path = key_path.with_file_name(format!("listing-sg-{}.json", replica.index));
+    let moved_path = cluster.get_directory().join("listing.json");
+    fs::rename(&path, &moved_path).unwrap();
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    (path, moved_path)
+}
+
 #[tokio::test]
 async fn attested_majority_does_not_override_a_host_that_is_starting() {
     let (cluster, replicas) = lose_other_disks(3).await;
@@ -305,12 +321,7 @@ async fn attested_majority_does_not_override_a_host_that_is_starting() {
     for replica in &replicas[1..] {
         cluster.run_json(&format_region_restore(replica)).await;
     }
-    // Reading a pipe without a writer blocks the start, like a slow disk.
-    let key_path = cluster.load_config(&replicas[0]).signing_key;
-    let path = key_path.with_file_name(format!("listing-sg-{}.json", replicas[0].index));
-    let moved_path = cluster.get_directory().join("listing.json");
-    fs::rename(&path, &moved_path).unwrap();
-    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    let (path, moved_path) = block_start(&cluster, &replicas[0]);
     for replica in &replicas {
         cluster.controller.restart(replica).await.unwrap();
     }
@@ -324,4 +335,59 @@ async fn attested_majority_does_not_override_a_host_that_is_starting() {
     cluster.kill_replicas(&replicas).await;
     fs::rename(&moved_path, &path).unwrap();
     assert_complete_restore(&cluster, &replicas).await;
+}
+
+/// Restores and starts all but the first of `replicas`, and attests them while that one runs.
+async fn attest_beside_running_host(cluster: &TestCluster, replicas: &[ReplicaName]) {
+    for replica in &replicas[1..] {
+        erase_disk(cluster, replica);
+        cluster.run_json(&format_region_restore(replica)).await;
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    let expected = format!("running replicas [{}] to report", replicas[0].index);
+    wait_until_reported(cluster, &replicas[1..], &expected).await;
+    attest_disks(cluster, &replicas[1..]).await;
+}
+
+/// A replica whose disk is full restarts every 10 s.
+#[tokio::test]
+async fn attested_majority_overrides_a_host_that_has_stopped_but_not_one_that_restarts() {
+    let (cluster, replicas) = stop_region(3).await;
+    cluster.run_json(CHECK).await;
+    block_start(&cluster, &replicas[0]);
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    attest_beside_running_host(&cluster, &replicas).await;
+    assert_leaderless(&cluster, &replicas[1..]).await;
+    for _ in 0..2 {
+        cluster.kill_replicas(&replicas[..1]).await;
+        // The service manager's delay.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.controller.restart(&replicas[0]).await.unwrap();
+        assert_leaderless(&cluster, &replicas[1..]).await;
+    }
+    cluster.kill_replicas(&replicas[..1]).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn attested_majority_does_not_override_a_host_whose_certificate_has_expired() {
+    let (_shim_directory, library) = compile_shim("clocks");
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library.into()));
+    });
+    let (cluster, replicas) = stop_after_backup(cluster.await).await;
+    cluster.run_json(CHECK).await;
+    let credential = cluster.get_replica_files(&replicas[0]).credential;
+    [&credential.certificate, &credential.key].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let authority = CertificateAuthority::load(&layout::get_authority(cluster.get_directory()), 1);
+    authority.unwrap().issue_replica("sg", replicas[0].index, &["127.0.0.1"], &credential).unwrap();
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    wait_until("the host runs", async || cluster.get_replica_status(&replicas[0]).await.is_some())
+        .await;
+    for replica in &replicas {
+        let path = cluster.get_replica_files(replica).config.with_file_name("clock-offset");
+        std::os::unix::fs::symlink((2 * 86_400).to_string(), path).unwrap();
+    }
+    attest_beside_running_host(&cluster, &replicas).await;
+    assert_leaderless(&cluster, &replicas[1..]).await;
 }

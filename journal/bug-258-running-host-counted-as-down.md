@@ -1,0 +1,19 @@
+# Bug 258: a restore took a running host to be down
+
+**Found by** an independent test of restores, as a lead from the code. Tests on real processes then showed it.
+
+**How it showed.** A host that a restore left out had the only copy of a settled transfer. The restored replicas were
+attested, and elected a leader without it, although its replica ran. Either its certificate had expired, or it was
+restarting, as a replica with a full disk does every 10 s.
+
+**Cause.** Every failed TLS handshake counted as a proxy whose replica is down, and so did one refused connection.
+
+**Fix.** An invalid certificate shows a running replica, unless it has another replica's name. So does a handshake
+that was pending for 1 s. A replica that was seen running counts as running for 10 s more.
+
+**Tests.** In `backup::surviving_disks`, `attested_majority_does_not_override_a_host_whose_certificate_has_expired` and
+`attested_majority_overrides_a_host_that_has_stopped_but_not_one_that_restarts`. Without the fix, both see a leader. The
+second restarts a replica whose start is blocked, and fills no disk.
+
+**Cost and limits.** An attested restore waits 10 s longer after such a host is stopped. A replica that exits at its
+start, as with a certificate that had expired before, is down, and an attestation gives up its blocks.
