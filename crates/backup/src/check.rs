@@ -245,7 +245,8 @@ async fn read_final_records(
         urls.retain(|&index, _| !membership.history.is_retired(archive.region, index));
         require_no_answer(client, region, &urls).await?;
         urls.retain(|index, _| !options.stopped_replicas.contains(index));
-        require_stopped(region, &urls)?;
+        // A client need not reach any `peer_address`, so each host's restore probes those.
+        require_stopped(region, &urls, &BTreeMap::new())?;
 
         let pairs = peers.iter().zip(&records);
         let answered = pairs.filter_map(|(peer, records)| Some((peer, records.as_ref().ok()?)));

@@ -12,7 +12,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Genesis, PublicKey};
 
 use crate::overlay::OverlayDisk;
-use crate::stopped::{list_added_urls, require_stopped};
+use crate::stopped::{list_added_peer_addresses, list_added_urls, require_stopped};
 use crate::surviving_log::SurvivingLog;
 use crate::verify::ExecutedBackup;
 use crate::{Archive, Clearance, RestoreOptions};
@@ -108,7 +108,8 @@ fn check_listing(
     urls.retain(|index, url| {
         checked_urls.get(index) != Some(url) && !clearance.stopped_replicas.contains(index)
     });
-    require_stopped(&config.region, &urls)?;
+    let peer_addresses = list_added_peer_addresses(lost_sets.iter().map(|it| &it.set));
+    require_stopped(&config.region, &urls, &peer_addresses)?;
     ensure!(
         accepts_rollback || clearance.accepts_rollback,
         "this host has recorded member set {} of height {}, with replicas {:?}, which the backup \

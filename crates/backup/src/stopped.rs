@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,10 +26,25 @@ pub(crate) fn list_added_urls<'a>(
     members.filter_map(|(&index, it)| Some((index, it.endpoints.clone()?.api_url))).collect()
 }
 
-/// Fails unless each of `urls`, by replica index, refuses every connection for a while.
-pub(crate) fn require_stopped(region: &str, urls: &BTreeMap<u8, String>) -> Result<()> {
+/// Returns, by index, the `peer_address` of each added replica in `sets`.
+pub(crate) fn list_added_peer_addresses<'a>(
+    sets: impl Iterator<Item = &'a MemberSet>,
+) -> BTreeMap<u8, SocketAddr> {
+    (sets.flat_map(|set| &set.members))
+        .filter_map(|(&index, it)| Some((index, it.endpoints.as_ref()?.peer_address.parse().ok()?)))
+        .collect()
+}
+
+/// Fails unless each of `urls`, by replica index, refuses every connection for a while, and its entry
+/// in `peer_addresses` accepts none. A replica that is starting, or waits for disk space, has opened
+/// only the latter.
+pub(crate) fn require_stopped(
+    region: &str,
+    urls: &BTreeMap<u8, String>,
+    peer_addresses: &BTreeMap<u8, SocketAddr>,
+) -> Result<()> {
     let describe_failure = |index, url| {
-        let error = require_refusals(url).err()?;
+        let error = require_refusals(url, peer_addresses.get(index)).err()?;
         Some(format!(
             "replica {region}-{index} at {url} may be running: {error:#}. Stop it. If it is certain \
              to stay down, pass --stopped-replica {index} to `zledger backup check`"
@@ -45,7 +60,7 @@ pub(crate) fn require_stopped(region: &str, urls: &BTreeMap<u8, String>) -> Resu
     Ok(())
 }
 
-fn require_refusals(url: &str) -> Result<()> {
+fn require_refusals(url: &str, peer_address: Option<&SocketAddr>) -> Result<()> {
     let uri: http::Uri = url.parse()?;
     let host = uri.host().context("the URL has no host")?;
     let authority = format!("{host}:{}", uri.port_u16().unwrap_or(HTTPS_PORT));
@@ -58,6 +73,10 @@ fn require_refusals(url: &str) -> Result<()> {
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => {}
                 Err(error) => bail!("its host is unreachable ({error})"),
             }
+        }
+        if let Some(address) = peer_address {
+            let is_accepted = TcpStream::connect_timeout(address, CONNECT_TIMEOUT).is_ok();
+            ensure!(!is_accepted, "its peer_address {address} accepts connections");
         }
         if is_last_probe {
             return Ok(());
