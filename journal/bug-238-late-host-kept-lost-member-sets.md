@@ -22,6 +22,12 @@ them. They see what [removed hosts on old disks](bug-069-removed-hosts-start-aga
 does not say whether it precedes or follows a restore. `lost_removals_that_the_restored_hosts_never_recorded_do_not_stop_them`
 is expected to fail.
 
+That test has no safe fix. Compare it with a run in which the added replicas still serve the region, and cannot reach
+the late host or the restored ones. No restored host had a record of them, so nothing has checked that they stopped. The
+restored hosts have the same files and messages in both runs, and in the second they must stop, or a balance is paid
+twice. If another restored host has recorded the sets as discarded, it could tell the others. That needs a new field in
+the handshake, and was not tried.
+
 **Cost.** The record has one more field, which earlier releases ignore.
 
 **Second fix.** An independent test of the first found that the running process kept the lost voters for its own
@@ -38,6 +44,10 @@ given up. Their hashes stayed in the record, and hid every later set, so three o
 paid a balance twice. A replica now removes the hash of each set that it executes. The test is
 `member_sets_that_a_second_restore_recovers_are_recorded_again`.
 
-**Also open.** The same test changed another member before such a host had rotated its key again. The region then has
-its own set of the lost one's number, and refuses the host, so an election after a power cut waits for it. No fix was
-tried. `host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change` is expected to fail.
+**Third fix.** The same test changed another member before such a host had rotated its key again. The region then has
+its own set of the lost one's number, and refuses the host, so an election after a power cut waits for it. The record
+now keeps each key's signature of the certificate, and a proof adds that of the key which the executed member set lists.
+The host then votes like any replica that has lost its key. Verifiers are unchanged, so no set of a fork counts.
+`host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change` fails without it. The record has one more
+field, which earlier releases ignore. The signature is of no use once the certificate is renewed, and does not fit in the
+proof while the host has two keys. The host then needs its rotation, as one whose key and record are lost does.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
-use zledger_types::{Administration, EndorsedMemberSet, Genesis, Hash, ReplicaSignature};
+use zledger_types::{
+    Administration, EndorsedMemberSet, Genesis, Hash, PublicKey, ReplicaSignature,
+};
 
 use crate::error::ConfigError;
 use crate::files::{read_json, write_json};
@@ -29,6 +31,9 @@ pub struct ListingRecord {
     /// The listed key's signature of the TLS certificate, which identifies the replica even if the
     /// key is lost.
     pub certificate_signature: Option<ReplicaSignature>,
+    /// The last such signature of each key. A restore can return the region to a key that is erased.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signatures_by_key: Vec<(PublicKey, ReplicaSignature)>,
     /// The last known advertised address of each added replica, by index.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<u8, SocketAddr>,
@@ -45,6 +50,7 @@ impl ListingRecord {
             member_sets: Vec::new(),
             discarded_sets: Vec::new(),
             certificate_signature: None,
+            signatures_by_key: Vec::new(),
             peer_addresses: BTreeMap::new(),
         }))
     }

@@ -54,12 +54,19 @@ impl Authenticator {
     /// Returns the encoded proof for this replica's certificate. It includes the known sets of
     /// `other_region`.
     pub fn create_proof(&self, other_region: Option<RegionId>) -> Vec<u8> {
-        let State { keys, record, announced, .. } = self.lock_state().clone();
+        let State { keys, membership, record, announced, .. } = self.lock_state().clone();
         let signers = keys.into_iter().map(|key| Signer { key, ..Signer::clone(&self.signer) });
         let mut sets = record.member_sets;
         sets.extend(other_region.iter().flat_map(|&it| announced.get_chain(it)).skip(1).cloned());
         let proof = ReplicaProof::new(&Vec::from_iter(signers), &self.certificate, sets);
-        proof.with_signature(record.certificate_signature).encode()
+        // After a restore that lost a rotation, the region lists an erased key.
+        let member = membership.get_current().members.get(&self.signer.replica);
+        let executed_signature = (record.signatures_by_key.into_iter())
+            .find_map(|(key, signature)| (key == member?.key).then_some(signature));
+        proof
+            .with_signature(record.certificate_signature)
+            .with_signature(executed_signature)
+            .encode()
     }
 
     /// Keeps the member sets of an encoded `proof`. They prove themselves, whoever sent them. But a
@@ -138,9 +145,12 @@ impl Authenticator {
         let listed_key = latest.members.get(&self.signer.replica).map(|member| member.key);
         let key = state.keys.iter().find(|&key| Some(PublicKey::from(key)) == listed_key);
         if let Some(key) = key.filter(|_| state.record.is_enforced).cloned() {
+            let public_key = PublicKey::from(&key);
             let signer = Signer { key, ..Signer::clone(&self.signer) };
             let signature = ReplicaProof::sign_certificate(&signer, &self.certificate);
             state.record.certificate_signature = Some(signature);
+            state.record.signatures_by_key.retain(|(key, _)| *key != public_key);
+            state.record.signatures_by_key.push((public_key, signature));
         }
         let mut announced = membership.history.clone();
         state.announced.list_endorsed().for_each(|set| _ = announced.insert(set));

@@ -7,11 +7,11 @@ use tokio::net::TcpSocket;
 use zledger_config::{ClusterFile, ListingRecord};
 use zledger_testbed::ReplicaName;
 
-use super::surviving_disks::attest_disks;
+use super::surviving_disks::{attest_disks, block_start};
 use super::{
     assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
 };
-use crate::support::{TestCluster, run_command, wait_until};
+use crate::support::{TIMEOUT, TestCluster, run_command, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
 fn save_cluster_file(cluster: &TestCluster, url: &str) {
@@ -95,6 +95,22 @@ async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_i
     cluster.run_json(&format!("{restore} --accept-rollback")).await;
     cluster.restart_replicas(&replicas[..1]).await;
     cluster.open_account("sg:1:1", 1).await;
+}
+
+/// Like one that waits for disk space, it has not opened its API's port.
+#[tokio::test]
+async fn added_replica_that_is_starting_prevents_a_second_copy_of_its_region() {
+    let (cluster, replicas) = replace_replica_after_backup().await;
+    cluster.kill_replicas(&replicas).await;
+    block_start(&cluster, &replicas[1]);
+    cluster.controller.restart(&replicas[1]).await.unwrap();
+    let peer_address = cluster.load_config(&replicas[1]).peer_address;
+    wait_until("the replica is starting", async || TcpStream::connect(peer_address).is_ok()).await;
+    cluster.run_json("backup check backup").await;
+    let restore = format!("{} --accept-rollback", format_region_restore(&replicas[0]));
+    assert_refusal(&cluster, &restore, "its peer_address").await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&restore).await;
 }
 
 #[tokio::test]
@@ -234,9 +250,8 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
 }
 
-/// A known issue. Only the lost set lists the host's key, and the region then has another of that number.
+/// Only the lost set lists the host's key, and the region then has another of that number.
 #[tokio::test]
-#[should_panic(expected = "the region has not resumed")]
 async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change() {
     let (cluster, replicas) = lose_member_sets(&["rotate-key sg 0"], true).await;
     cluster.controller.restart(&replicas[0]).await.unwrap();
@@ -255,14 +270,9 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_ch
         cluster.remove_marker(replica);
         cluster.controller.restart(replica).await.unwrap();
     }
-    for _ in 0..75 {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        let status = cluster.get_replica_status(&replicas[1]).await;
-        if status.is_some_and(|it| it.waiting_for.is_none()) {
-            return;
-        }
-    }
-    panic!("the region has not resumed");
+    assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
+    cluster.run_json("admin rotate-key sg 0").await;
+    cluster.controller.wait_until_ready(&replicas[0], TIMEOUT).await.unwrap();
 }
 
 async fn assert_service_beside_lost_removals(are_records_kept: bool) {
