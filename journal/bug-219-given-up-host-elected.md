@@ -20,8 +20,8 @@ names the other side.
 `a_second_restore_gave_up`.
 
 **Cost and limits.** One more small message for each vote request. It is the one that already reported a committed
-configuration, so no format changes. A candidate of release 0.2 or earlier ignores it. A replica stores a commit
-index with its next write, so one that restarts just after the restore's first commit has nothing to report.
+configuration, so no format changes. A candidate of release 0.2 or earlier ignores it. A restart just after the restore's first commit is
+[bug 260](bug-260-first-commit-after-a-second-restore.md).
 
 **Second fix.** An independent test of the first started the left-out host before the first election. The restored
 replicas elected it and were quarantined, because a restored log counts as committed only up to its last signed head.

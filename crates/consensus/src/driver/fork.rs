@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use super::{Consensus, Sender};
 use crate::message::{Body, Position};
-use crate::{LogSource, MemberMask, RejoinWait, TERMS_PER_RESTORE};
+use crate::{LogSource, MemberMask, RejoinWait, TERMS_PER_RESTORE, is_restored_between};
 
 /// By member, since this one last knew a leader.
 #[derive(Default)]
@@ -40,11 +40,36 @@ impl<L: LogSource> Consensus<L> {
             {
                 log.last_index() - 1
             }
+            // A leader has continued this restore, and a restart may have lost its first commit.
+            None if !self.ends_with_restore()
+                && last.term > self.get_position(log.last_index()).term =>
+            {
+                self.find_uncommitted_restore().unwrap_or(log.committed)
+            }
             None => log.committed,
         };
         if self.config.rejoin.is_some() && index > 0 {
             self.send_before_grant(candidate, Body::Committed(self.get_position(index)));
         }
+    }
+
+    /// Returns the index of the log's last restore entry, if that is above the commit index.
+    fn find_uncommitted_restore(&self) -> Option<u64> {
+        let (mut low, mut high) = (self.raft.raft_log.committed, self.raft.raft_log.last_index());
+        let last_term = self.get_position(high).term;
+        let precedes_restore =
+            |index| is_restored_between(self.get_position(index).term, last_term);
+        if !precedes_restore(low) {
+            return None;
+        }
+        while low + 1 < high {
+            let middle = low.midpoint(high);
+            match precedes_restore(middle) {
+                true => low = middle,
+                false => high = middle,
+            }
+        }
+        Some(high)
     }
 
     pub(super) fn record_reported_commit(&mut self, peer: Sender, position: Position) {

@@ -383,6 +383,57 @@ fn restored_members_do_not_elect_one_whose_other_restore_lacks_the_end_of_their_
     }
 }
 
+/// Like [`start_restored_members`]. The other member is down, and has continued the same backup
+/// after an earlier restore, in higher terms.
+fn start_from_prefix_of_other_log(seed: u64) -> Cluster {
+    let higher_term = FIRST_RESTORE + (1 << 21);
+    let mut disk = create_disk(&[1, FIRST_RESTORE, higher_term, higher_term], DiskOrigin::Existing);
+    disk.hard_state.commit_index = 4;
+    start_restored_members(&[1, SECOND_RESTORE], disk, seed)
+}
+
+#[test]
+fn second_restore_from_a_prefix_of_a_running_members_log_keeps_its_entries() {
+    for seed in 0..20 {
+        let mut cluster = start_from_prefix_of_other_log(seed);
+        let entries = cluster.get_disk(OTHER_MEMBER).entries.clone();
+        cluster.checker.committed = entries;
+        cluster.start_members(&[OTHER_MEMBER]);
+        if seed % 2 == 0 {
+            attest_restored_members(&mut cluster);
+        }
+        cluster.assert_convergence();
+    }
+}
+
+#[test]
+fn first_commit_after_a_second_restore_survives_a_restart_beside_the_member_that_it_gave_up() {
+    for seed in 0..40 {
+        let mut cluster = start_from_prefix_of_other_log(seed);
+        cluster.get_member(OTHER_MEMBER).is_unchecked = true;
+        attest_restored_members(&mut cluster);
+        // The first append is lost, so that the proposal is part of the first commit.
+        cluster.wait_until(|cluster| cluster.find_leader().is_some());
+        let leader = cluster.find_leader().unwrap();
+        let index = cluster.propose(leader, 8).unwrap();
+        cluster.network.clear();
+        cluster.wait_until(|cluster| cluster.get_process(leader).applied_index >= index);
+        (0..seed / 2).for_each(|_| cluster.run_step());
+        match seed % 2 {
+            0 => cluster.crash_members(&RESTORED_MEMBERS),
+            _ => cluster.cut_power(&RESTORED_MEMBERS),
+        }
+        cluster.start_members(&cluster.list_members());
+        for _ in 0..10 * cluster.options.election_ticks {
+            cluster.run_ticks(1);
+            assert!(!cluster.get_status(OTHER_MEMBER).is_leader, "it leads, with seed {seed}");
+        }
+        cluster.crash_members(&[OTHER_MEMBER]);
+        attest_restored_members(&mut cluster);
+        cluster.assert_convergence();
+    }
+}
+
 /// Like [`start_restored_members`]. The other member is down, and was restored earlier, from the
 /// disk of a deposed leader.
 fn start_beside_superseded_restore(seed: u64) -> Cluster {
