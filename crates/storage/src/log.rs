@@ -127,6 +127,8 @@ impl Log {
         options.validate()?;
         let (state, writer_state) = recovery::recover_log(&*disk, &options)?;
         let reader = LogReader::new(disk.clone(), options, state);
-        Ok((LogWriter::new(disk, reader.clone(), writer_state), reader))
+        let mut writer = LogWriter::new(disk, reader.clone(), writer_state);
+        writer.seal_overfull_segment()?;
+        Ok((writer, reader))
     }
 }

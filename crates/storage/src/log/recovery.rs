@@ -103,10 +103,13 @@ fn resume_segment(
             return Err(scan.segment.report_corruption(replay.end_offset, cause));
         }
     }
-    // A formatted segment has only its header, and a batch with a torn seal can exceed the size.
-    let size = options.get_segment_size(scan.segment.sequence);
+    // A formatted segment has only its header. That shares a physical sector with the start of the
+    // stream, so it can change only while the copy of the stream's end starts there.
+    let can_enlarge = get_tail_offset(scan.durable_offset) == 0;
+    let size = if can_enlarge { options.get_segment_size(scan.segment.sequence) } else { 0 };
+    // A batch with a torn seal can exceed the size.
     let size = size.max(scan.segment.min_length).max(get_file_length(replay.end_offset));
-    let new_min_length = Some(size).filter(|&size| size > scan.segment.min_length);
+    let new_min_length = Some(size).filter(|&size| can_enlarge && size > scan.segment.min_length);
     let (tail, slots) = scan.rewrite_tail(replay.end_offset, size, new_min_length)?;
     let hard_state = replay.hard_state;
     let writer_state = WriterState { hard_state, tail, slots, restored_damage: None };
@@ -180,8 +183,7 @@ impl SectorScan {
             segment.file.set_length(size)?;
             segment.file.sync()?;
         }
-        // The header shares a physical sector with the start of the stream.
-        let start_offset = new_min_length.map_or(get_tail_offset(durable_offset), |_| 0);
+        let start_offset = get_tail_offset(durable_offset);
         segment.min_length = new_min_length.unwrap_or(segment.min_length);
         let bytes = self.stream[start_offset as usize..end_offset as usize].to_vec();
         let mut tail = StreamTail { start_offset, bytes, durable_offset };

@@ -73,6 +73,14 @@ impl LogWriter {
         Self { batch, failure: FailureLatch::default(), restored_damage }
     }
 
+    /// Repeats a torn seal if the stream exceeds the segment's size, because a truncation to that
+    /// size would be undetected.
+    pub(super) fn seal_overfull_segment(&mut self) -> io::Result<()> {
+        let batch = &mut self.batch;
+        batch.is_dirty |= get_file_length(batch.tail.get_end_offset()) > batch.segment.min_length;
+        self.sync()
+    }
+
     /// Describes any damage at the end of the log that [`Log::open`](super::Log::open) undid
     /// without a loss.
     pub fn get_restored_damage(&self) -> Option<&str> {

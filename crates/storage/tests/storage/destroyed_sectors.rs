@@ -57,7 +57,8 @@ impl SyncedLog {
         Ok(writer)
     }
 
-    /// Reopens the log, and appends until the disk fails. A larger size rewrites the header.
+    /// Reopens the log, and appends until the disk fails. A larger size rewrites the header of a
+    /// nearly empty segment.
     fn run_until_failure(&mut self, disk: &MemoryDisk, rng: &mut SmallRng) -> io::Result<()> {
         let max_segment_bytes = rng.random_range(OPTIONS.initial_segment_bytes..100_000);
         let mut writer = self.reopen(disk, LogOptions { max_segment_bytes, ..OPTIONS })?;
@@ -163,7 +164,6 @@ fn later_damage_to_a_batch_and_its_copy_is_never_taken_for_a_destroyed_write() {
 }
 
 #[test]
-#[should_panic(expected = "the slots hold the whole stream")]
 fn enlarging_a_segment_keeps_its_slots_small() {
     let create_options =
         |size| LogOptions { initial_segment_bytes: size, max_segment_bytes: size, ..OPTIONS };
@@ -178,4 +178,34 @@ fn enlarging_a_segment_keeps_its_slots_small() {
     log.reopen(&disk, create_options(2 << 20)).unwrap();
     let length = read_file(&disk, &get_active_name(&disk)).len();
     assert!(length < 3 << 20, "the slots hold the whole stream: the file has {length} bytes");
+}
+
+#[test]
+fn start_after_a_torn_seal_keeps_the_slots_small_and_detects_a_truncation() {
+    const SIZE: u64 = 1 << 20;
+    let options = LogOptions { initial_segment_bytes: SIZE, max_segment_bytes: SIZE, ..OPTIONS };
+    let (mut log, disk) = (SyncedLog::default(), MemoryDisk::new());
+    Log::format(&share_disk(&disk)).unwrap();
+    let mut writer = log.reopen(&disk, options).unwrap();
+    let (name, rng) = (get_active_name(&disk), &mut SmallRng::seed_from_u64(0));
+    while disk.list().unwrap().contains(&name) {
+        log.append_batch(&mut writer, rng).unwrap();
+    }
+    drop(writer);
+    // Reverts the rename, and erases the end of the seal.
+    let names = disk.list().unwrap();
+    names[1..].iter().for_each(|name| disk.remove(name).unwrap());
+    disk.rename(&names[0], &name).unwrap();
+    let file = disk.open(&name).unwrap();
+    file.write_at(file.get_length().unwrap() - 512, &[0; 512]).unwrap();
+
+    log.reopen(&disk, options).unwrap();
+    let name = disk.list().unwrap().remove(0);
+    let bytes = read_file(&disk, &name);
+    let length = bytes.len() as u64;
+    assert!(length < 2 * SIZE, "the slots hold the whole stream: the file has {length} bytes");
+    assert!(find_stream_end(&bytes) as u64 > SIZE);
+    log.reopen(&disk, options).unwrap();
+    disk.open(&name).unwrap().set_length(SIZE).unwrap();
+    assert_corruption(log.reopen(&disk, options), &name);
 }
