@@ -166,9 +166,6 @@ impl<L: LogSource> Consensus<L> {
             Body::VoteRequest { kind, last, counts_behind } => {
                 self.report_log_end(from, last.term);
                 self.report_commit(sender, last);
-                if self.election.is_attested {
-                    self.send_before_grant(sender, Body::Attested);
-                }
                 if counts_behind || self.rejoin.get_trust() != Trust::Behind {
                     self.handle_vote_request(sender, kind, last);
                 }
@@ -193,7 +190,7 @@ impl<L: LogSource> Consensus<L> {
                 self.report_log_end(from, term);
                 self.infer_log_end(sender);
             }
-            Body::Attested => self.election.is_attested = true,
+            Body::Attested => self.handle_attestation_notice(term),
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::Committed(position) => {
                 self.record_reported_commit(sender, position);
@@ -222,10 +219,11 @@ impl<L: LogSource> Consensus<L> {
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
     /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
-    /// false statement can lose committed entries.
+    /// leader that it has not voted for since then counts it only after its rejoin. A false statement
+    /// can lose committed entries.
     pub fn attest_disk(&mut self) {
         self.rejoin.mark_attested();
-        self.election.is_attested = true;
+        self.handle_attestation_notice(self.raft.term);
     }
 
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
@@ -345,16 +343,32 @@ impl<L: LogSource> Consensus<L> {
             writes.get_issued_number(),
             writes.get_durable_number(),
         );
-        let (incarnation, trust) = (self.rejoin.get_incarnation(), self.rejoin.get_trust());
-        let current_term = self.raft.term;
-        // A message of an earlier term must not carry the trust gained in a later one.
-        let messages = self.outbox.take_ready().into_iter();
+        let incarnation = self.rejoin.get_incarnation();
+        let mut messages = Vec::new();
+        for Outgoing { recipient, term, body } in self.outbox.take_ready() {
+            // A message of an earlier term must not carry the trust gained in a later one.
+            if term < self.raft.term {
+                continue;
+            }
+            let trust = match body {
+                Body::AppendAccepted { .. }
+                | Body::AppendRejected { .. }
+                | Body::HeartbeatReply { .. } => self.rejoin.get_trust_for_leader(term, recipient),
+                _ => self.rejoin.get_trust(),
+            };
+            // The notice is added with the trust, because an attestation can follow the request.
+            if let Body::VoteReply { is_pre_vote, is_granted: true, .. } = body
+                && self.election.is_attested
+            {
+                let body = Body::Attested;
+                messages.push((recipient, Message { term, incarnation, trust, body }));
+                if !is_pre_vote {
+                    self.rejoin.record_vote(term, recipient);
+                }
+            }
+            messages.push((recipient, Message { term, incarnation, trust, body }));
+        }
         messages
-            .filter(|message| message.term >= current_term)
-            .map(|Outgoing { recipient, term, body }| {
-                (recipient, Message { term, incarnation, trust, body })
-            })
-            .collect()
     }
 }
 

@@ -76,7 +76,7 @@ pub(crate) enum Body {
     /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
     /// request or an announcement in a group that was restored, also if the sender cannot vote.
     LogEnd(Position),
-    /// Precedes the reply to a vote request if the sender may be proven only by an attestation.
+    /// Precedes a granted vote or pre-vote if the sender may be proven only by an attestation.
     Attested,
 }
 

@@ -179,13 +179,20 @@ fn encode_record(member: u8, incarnation: u64) -> [u8; 9] {
     record
 }
 
+/// An attestation that neither a leader's commit nor a rejoin entry has confirmed yet.
+#[derive(Default)]
+struct Attestation {
+    /// The term and the candidate of the last vote that this member sent as attested.
+    vote: Option<(u64, u8)>,
+}
+
 /// The identity and trust of this incarnation.
 pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
-    trust: Trust,
-    /// The trust before an attestation that no leader has followed yet. A restart returns to it.
-    unattested_trust: Option<Trust>,
+    /// The trust without `attestation`. A restart returns to it.
+    lasting_trust: Trust,
+    attestation: Option<Attestation>,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
@@ -201,8 +208,8 @@ impl Rejoin {
         Ok(Self {
             member: config.member,
             incarnation,
-            trust,
-            unattested_trust: None,
+            lasting_trust: trust,
+            attestation: None,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
             emitted_marker: None,
@@ -214,19 +221,37 @@ impl Rejoin {
     }
 
     pub fn get_trust(&self) -> Trust {
-        self.trust
+        if self.attestation.is_some() { Trust::Proven } else { self.lasting_trust }
+    }
+
+    pub fn get_lasting_trust(&self) -> Trust {
+        self.lasting_trust
+    }
+
+    /// Returns the trust with which `leader` may count this member in `term`. An attestation counts
+    /// only for a leader whose election it took part in. Any other may have been deposed with a vote
+    /// that the disk has forgotten.
+    pub fn get_trust_for_leader(&self, term: u64, leader: u8) -> Trust {
+        let has_voted = self.attestation.as_ref().is_some_and(|it| it.vote == Some((term, leader)));
+        if has_voted || leader == self.member { self.get_trust() } else { self.lasting_trust }
+    }
+
+    pub fn record_vote(&mut self, term: u64, candidate: u8) {
+        if let Some(attestation) = &mut self.attestation {
+            attestation.vote = Some((term, candidate));
+        }
     }
 
     pub fn get_identity(&self) -> (u64, Trust) {
-        (self.incarnation, self.trust)
+        (self.incarnation, self.get_trust())
     }
 
     pub fn is_proven(&self) -> bool {
-        self.trust == Trust::Proven
+        self.get_trust() == Trust::Proven
     }
 
     pub fn has_lasting_proof(&self) -> bool {
-        self.unattested_trust.unwrap_or(self.trust) == Trust::Proven
+        self.lasting_trust == Trust::Proven
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
@@ -234,30 +259,25 @@ impl Rejoin {
     }
 
     pub fn mark_proven(&mut self) {
-        self.trust = Trust::Proven;
+        self.lasting_trust = Trust::Proven;
+        self.attestation = None;
         self.entry_index = None;
     }
 
     pub fn mark_attested(&mut self) {
-        self.unattested_trust.get_or_insert(self.trust);
-        self.mark_proven();
-    }
-
-    /// Lets the trust of an attested disk outlast this incarnation.
-    pub fn confirm_attestation(&mut self) {
-        self.unattested_trust = None;
+        self.attestation.get_or_insert_default();
     }
 
     /// Takes an unverified disk to be behind, since another has entries that it lacks.
     pub fn mark_behind(&mut self) {
-        if self.trust == Trust::Unverified {
-            self.trust = Trust::Behind;
+        if self.get_trust() == Trust::Unverified {
+            self.lasting_trust = Trust::Behind;
         }
     }
 
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.
     pub fn scan_entries(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first().filter(|_| !self.is_proven()) else { return };
+        let Some(first) = entries.first().filter(|_| !self.has_lasting_proof()) else { return };
         let record = encode_record(self.member, self.incarnation);
         let is_admission = |entry: &&Entry| match entry.context.split_first() {
             Some((&REJOIN_ENTRY_VERSION, records)) => records.as_chunks().0.contains(&record),
@@ -275,7 +295,7 @@ impl Rejoin {
     /// Returns the marker of the given durable state, if it differs from the previous one.
     pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
         let HardState { term, vote, .. } = hard_state;
-        let trust = self.unattested_trust.unwrap_or(self.trust);
+        let trust = self.lasting_trust;
         let marker = Marker { version: MARKER_VERSION, trust, term, vote, last };
         (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
     }

@@ -244,6 +244,9 @@ impl<L: LogSource> Consensus<L> {
 
     /// Records a grant for the current campaign, and advances the campaign once it has a quorum.
     fn record_grant(&mut self, voter: Sender, msg_type: MessageType) {
+        if self.restart_unmarked_election() {
+            return;
+        }
         let election = &mut self.election;
         let campaign = (self.raft.state, self.raft.term);
         if std::mem::replace(&mut election.campaign, campaign) != campaign {

@@ -154,6 +154,13 @@ impl<L: LogSource> Consensus<L> {
         peers.all(|peer| leadership.get_confirmed_round(peer) >= round).then_some(current)
     }
 
+    /// Returns whether this member still leads that term, and no quorum has answered that round.
+    pub fn is_awaiting_quorum(&self, (term, round): (u64, u64)) -> bool {
+        self.leadership.is_some()
+            && self.raft.term == term
+            && self.find_quorum_value(round, |state, _| state.confirmed_round) < round
+    }
+
     /// Grants the requests of the round in progress, if a quorum has confirmed it.
     fn finish_round(&mut self) {
         let Some(leadership) = &self.leadership else { return };

@@ -9,6 +9,7 @@
 //! only current disk. After a restore, so may a learner.
 
 use bytes::Bytes;
+use raft::StateRole;
 
 use super::{Consensus, Sender};
 use crate::{LogSource, MemberMask, RecordedVoters, Resumption, Trust};
@@ -109,16 +110,42 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// An attestation counts until a leader has committed the second entry of its term, which is the
-    /// mark of an unproven election. One that fails earlier may leave no mark.
+    /// mark of an unproven election. One that fails earlier may leave no mark. Under a leader that
+    /// may not count the attestation, it remains until this member has rejoined.
     pub(super) fn expire_attestation(&mut self) {
         let previous_index = self.raft.raft_log.committed.saturating_sub(1);
         if self.election.is_attested
-            && self.get_leader().is_some()
+            && let Some(leader) = self.get_leader()
             && self.get_position(previous_index).term == self.raft.term
+            && self.rejoin.get_trust_for_leader(self.raft.term, leader) == self.rejoin.get_trust()
         {
             self.election.is_attested = false;
-            self.rejoin.confirm_attestation();
+            if self.rejoin.is_proven() {
+                self.rejoin.mark_proven();
+            }
         }
+    }
+
+    /// Takes the notice of a voter whose grant in `term` may rest on an attestation.
+    pub(super) fn handle_attestation_notice(&mut self, term: u64) {
+        self.election.is_attested = true;
+        if term == self.raft.term {
+            self.restart_unmarked_election();
+        }
+    }
+
+    /// Starts a new campaign if an attested member could count in this member's current term, whose
+    /// election is not marked. That follows a handover, or a pause or an attestation after the
+    /// pre-vote. Returns whether it did.
+    pub(super) fn restart_unmarked_election(&mut self) -> bool {
+        let must_restart = self.election.is_attested
+            && matches!(self.raft.state, StateRole::Candidate | StateRole::Leader)
+            && self.electorate.term != self.raft.term;
+        if must_restart {
+            self.step_down();
+            self.start_campaign();
+        }
+        must_restart
     }
 
     /// Appends [`Resumption::Confirmed`], if this member is the leader.

@@ -1,5 +1,6 @@
 //! Tests of whole groups of the real driver, on a virtual clock, network and disk.
 
+mod attestation;
 mod checker;
 mod cluster;
 mod disk;

@@ -2,7 +2,6 @@
 
 use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust, Urgency};
 
-use crate::checker::Checker;
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
 
@@ -21,7 +20,7 @@ fn restore_two_disks(seed: u64) -> Cluster {
     cluster
 }
 
-fn list_resumptions(cluster: &Cluster) -> Vec<Resumption> {
+pub fn list_resumptions(cluster: &Cluster) -> Vec<Resumption> {
     cluster.checker.committed.iter().filter_map(Resumption::from_entry).collect()
 }
 
@@ -283,25 +282,4 @@ fn member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration() {
     cluster.wait_until(|cluster| cluster.find_leader().is_none());
     cluster.start_members(&[1, 2]);
     cluster.assert_convergence();
-}
-
-/// A known issue: a pause counts as no ticks, and only a candidate learns of an attestation.
-#[test]
-#[should_panic(expected = "no entry marks the attestation")]
-fn paused_leader_marks_its_resumption_with_an_attested_disk() {
-    let mut cluster = Cluster::start(Options::new(3));
-    let (leader, followers) = cluster.get_roles();
-    let committed = cluster.checker.committed.clone();
-    let paused_process = cluster.get_member(leader).process.take();
-    cluster.commit_proposal();
-    cluster.cut_power(&followers);
-    cluster.network.clear();
-    cluster.checker = Checker { committed, ..Checker::default() };
-    let mark_count = list_resumptions(&cluster).len();
-    cluster.replace_disk(followers[0], Disk::format(DiskOrigin::Replaced));
-    cluster.start_members(&followers[..1]);
-    cluster.get_process(followers[0]).consensus.attest_disk();
-    cluster.get_member(leader).process = paused_process;
-    cluster.commit_proposal();
-    assert!(list_resumptions(&cluster).len() > mark_count, "no entry marks the attestation");
 }

@@ -49,7 +49,7 @@ pub use self::message::{
 use self::pending::PendingSubmissions;
 use self::reads::Reads;
 pub(crate) use self::resumption::HeadVerdict;
-use self::resumption::UnconfirmedResumption;
+use self::resumption::{PauseState, UnconfirmedResumption};
 use crate::context::Context;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
@@ -91,6 +91,7 @@ pub struct Node {
     handover: HandoverState,
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
+    pause: PauseState,
 }
 
 impl Node {
@@ -115,6 +116,7 @@ impl Node {
             handover: HandoverState::default(),
             membership: MembershipState::default(),
             resumption: None,
+            pause: PauseState::default(),
         }
     }
 
@@ -306,6 +308,7 @@ impl Actor for Node {
             return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
         }
         let now = ports.now();
+        self.detect_pause(now);
         self.tick(now);
         self.poll_clock(now, ports);
         self.poll_membership(now, ports);

@@ -3,6 +3,7 @@
 mod clocks;
 
 use zledger_consensus::LogSource;
+use zledger_replica::DiskOrigin;
 use zledger_storage::{Log, MemoryDisk};
 use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
 
@@ -153,4 +154,47 @@ fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
     region.machines[leader].are_calls_stalled = false;
     region.wait_until("the repair has ended", |region| region.is_ready(leader));
     region.check_history();
+}
+
+/// The leader is isolated, and paused if `is_paused`, while the others settle transfers and lose their
+/// disks. It gets a transfer when it next runs, and is reconnected to a falsely attested empty disk.
+fn assert_write_waits_after_false_attestation(is_paused: bool) {
+    let mut region = Region::create(3, 4);
+    region.run_for(15_000);
+    let leader = region.wait_for_leader();
+    let followers = [1, 2].map(|offset| (leader + offset) % 3);
+    let submit_transfer =
+        |region: &mut Region| region.submit(leader, vec![build_transfer(100, get_account(0, 2))]);
+    region.machines[leader].is_isolated = true;
+    if !is_paused {
+        submit_transfer(&mut region).unwrap_err();
+    }
+    let paused_replica = region.machines[leader].replica.take();
+    region.send_transfers(4);
+    followers.into_iter().for_each(|index| region.cut_power(index, 0));
+    region.format(followers[0], DiskOrigin::Replaced);
+    region.start(followers[0]);
+    attest_disk(&region, followers[0]);
+    region.run_for(100);
+    region.machines[leader].replica = paused_replica;
+    region.machines[leader].is_isolated = false;
+    let result = submit_transfer(&mut region);
+    region.run_for(2000);
+    let read = region.get_service(leader);
+    let accounts = region.run_to_completion(read.read_accounts(vec![get_account(0, 2)])).unwrap();
+    let available = accounts.into_iter().flatten().next().unwrap().available;
+    assert_eq!(available, 4, "a transfer settled before the other regions answered: {result:?}");
+    assert!(is_waiting_for_regions(&region, leader));
+}
+
+#[test]
+fn paused_leader_accepts_no_write_beside_an_attested_disk() {
+    assert_write_waits_after_false_attestation(true);
+}
+
+/// A known issue: the entry is indistinguishable from one that the lost disks have acknowledged.
+#[test]
+#[should_panic(expected = "a transfer settled before the other regions answered")]
+fn uncommitted_write_of_a_deposed_leader_waits_after_a_false_attestation() {
+    assert_write_waits_after_false_attestation(false);
 }
