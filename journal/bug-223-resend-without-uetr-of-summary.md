@@ -21,14 +21,22 @@ budgets evenly, so that 99 amounts with 9 summaries withheld one with 700. The f
 that it left unread. A key gets all of its summaries or none, smallest first, while records, comparisons and blocks fit.
 A position gives only a lower bound of its block's size, so the reader has a limit of its own.
 
-**Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`, and the tests from
-`amounts_with_few_summaries_leave_the_budget_to_an_amount_with_many` on. The last two of them are expected to fail:
-a new payment beyond the budgets is withheld.
+A payment dated more than a week after the newest summary was then still compared only with the last 9, so a resend of
+an older one was paid again. No key can find a summary by its content, because the digest covers the transfer id, and a
+date proves nothing, because a resend may renew it. The exemption is removed: every date is compared with all summaries.
+
+**Test.** `versions::a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id`,
+`an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date`,
+`a_resend_with_a_later_date_is_withheld_if_its_summary_exceeds_the_budget`, and the tests from
+`amounts_with_few_summaries_leave_the_budget_to_an_amount_with_many` on.
 
 **Cost.** One more index entry for each such summary. A new payment with only a `TxId` needs a UETR if it equals
-one of them. Without a date after that week it reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget.
+one of them. It reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget. That cost
+used to end a week after the upgrade for dated payments, and is now permanent. It affects only a bank that sent
+UETRs under version 1.
 
-**Limit.** With more than 9 such summaries, a resend with a date after that week is compared only with the last
-9. No key can find a summary by its content, because the digest covers the transfer id. Reading all of them for such dates
-would cost every later payment with a placeholder and a common amount, and refusing would stop those.
-`an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date` is expected to fail.
+**Open.** Three tests are expected to fail. `a_new_payment_settles_beside_summaries_in_many_full_blocks` and
+`a_new_payroll_settles_beside_as_many_summaries_of_its_amount` show new payments that are withheld.
+`a_new_payment_reads_few_of_the_summaries_of_its_amount` shows the work by which many concurrent senders can time out.
+One digest for each pair of a payment and a summary is unavoidable. A cache of each key's ids and digests would avoid the
+block reads, but needs a memory limit and the current status of each held payment; that was not attempted.

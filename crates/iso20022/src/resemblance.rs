@@ -18,8 +18,7 @@ pub(crate) struct CandidateKey {
     pub key: PaymentKey,
     /// False if banks reuse the key's id, and a key with `EndToEndId` finds the same payments.
     pub needs_all_records: bool,
-    /// Whether it is [`PaymentAttribute::SummaryWithUetr`]. A payment that is dated long after the
-    /// newest such record is new unless it resembles one of those that were read.
+    /// Whether it is [`PaymentAttribute::SummaryWithUetr`].
     pub is_summary_key: bool,
     /// The largest number of records with which the payment is compared.
     pub max_record_count: usize,

@@ -17,7 +17,6 @@ use zledger_types::{
 };
 
 use crate::resemblance::{MAX_CANDIDATE_COUNT, Resemblance, are_different, is_paid};
-use crate::schedule::get_latest_day;
 use crate::search::{Search, SearchResults, SearchTarget};
 use crate::siblings::Siblings;
 use crate::summary_budget::UNBUDGETED_COUNT;
@@ -25,9 +24,6 @@ use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
 /// With at most this many scanned sequences, a message's precondition has all their ids.
 const MAX_GUARDED_SCAN_COUNT: usize = 4;
-
-/// A payment is compared with all summaries if it is dated at most this long after the newest one.
-const SUMMARY_RESEND_DAYS: i64 = 7;
 
 /// What becomes of a payment.
 #[derive(Debug)]
@@ -444,9 +440,7 @@ impl<'a> Resolver<'a> {
                 || found.len() >= self.key_limits[&candidate.key]
                 || (candidate.is_summary_key
                     && self.records.unread_positions.contains_key(&candidate.key));
-            let is_excluded =
-                candidate.is_summary_key && instruction.is_dated_after(found, self.records);
-            if is_incomplete && candidate.needs_all_records && !is_excluded {
+            if is_incomplete && candidate.needs_all_records {
                 ambiguous_id = ambiguous_id.or(found.last().map(|it| it.transfer.id));
             }
         }
@@ -504,19 +498,6 @@ impl Instruction {
             }
             _ => duplication.map(|reason| Resolution::Rejected(id, reason)),
         }
-    }
-
-    /// Returns whether the date is over [`SUMMARY_RESEND_DAYS`] after the newest of `summaries`.
-    pub(crate) fn is_dated_after(
-        &self,
-        summaries: &[TransferRecord],
-        records: &PaymentRecords,
-    ) -> bool {
-        let time_ms =
-            summaries.first().and_then(|it| records.block_times_ms.get(&it.position.height));
-        (self.origin.settlement_day.zip(time_ms)).is_some_and(|(day, &time_ms)| {
-            i64::from(day) > get_latest_day(time_ms) + SUMMARY_RESEND_DAYS
-        })
     }
 
     fn list_original_ids(&self) -> impl Iterator<Item = TransferId> {

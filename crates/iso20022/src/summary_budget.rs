@@ -24,20 +24,16 @@ pub(crate) const UNBUDGETED_COUNT: usize = MAX_CANDIDATE_COUNT + 1;
 pub fn extend_summary_lookup(payments: &mut [Payment], records: &PaymentRecords) -> bool {
     let instructions = payments.iter_mut().flat_map(|payment| &mut payment.instruction);
     let (mut items, mut payment_counts) = (Vec::new(), BTreeMap::<PaymentKey, usize>::new());
-    let mut required_keys = BTreeSet::new();
     for instruction in instructions.filter(|it| it.details.get_own_ids() == [false, true]) {
         let key = instruction.compute_summary_key();
-        let found = records.get_by_key(key);
-        if found.len() > MAX_CANDIDATE_COUNT {
+        if records.get_by_key(key).len() > MAX_CANDIDATE_COUNT {
             // A payment whose id has a record is not compared with summaries.
             if records.get_by_id(instruction.id).is_empty() {
                 *payment_counts.entry(key).or_default() += 1;
-                required_keys.extend((!instruction.is_dated_after(found, records)).then_some(key));
             }
             items.push((instruction, key));
         }
     }
-    payment_counts.retain(|key, _| required_keys.contains(key));
     let (keys, mut has_changed) = (select_keys(payment_counts, records), false);
     for (instruction, key) in items {
         let count = if keys.contains(&key) { RECORD_BUDGET } else { MAX_CANDIDATE_COUNT };

@@ -148,8 +148,7 @@ pub struct PaymentRecords {
     pub height: u64,
     /// The records of each id that has any, this region's first.
     pub by_id: BTreeMap<TransferId, Vec<TransferRecord>>,
-    /// By height: the Unix time of each block with a record of `by_id` that may lack its date, or
-    /// with a summary in `by_key`.
+    /// By height: the Unix time of each block with a record of `by_id` that may lack its date.
     pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,

@@ -80,7 +80,6 @@ impl Chain {
                     found.unread_positions.entry(key).or_default().push(record.position);
                 } else {
                     found.by_key.entry(key).or_default().push(record.clone());
-                    found.block_times_ms.insert(record.position.height, time_ms);
                 }
             }
         }
@@ -125,7 +124,8 @@ impl Chain {
         Vec::from_iter(reports.iter().map(|report| format_status(&report.status))).join(", ")
     }
 
-    fn run_lookups(&self, message: &str) -> (Vec<Payment>, PaymentRecords) {
+    /// Returns the payments of `message`, and the records with which they are compared.
+    pub fn run_lookups(&self, message: &str) -> (Vec<Payment>, PaymentRecords) {
         let mut payments = parse_payments(message).unwrap();
         let results = self.run_search(create_search(&payments), usize::MAX);
         extend_lookup(&mut payments, &results);

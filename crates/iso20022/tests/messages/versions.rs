@@ -409,15 +409,17 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
         for day in [1, 10] {
             assert_eq!(resend_summary_without_uetr(id, 20, day), ["PDNG DUPL", "ACSC"], "{id}");
         }
-        assert_eq!(resend_summary_without_uetr(id, 20, 11)[1], "ACSC", "{id}");
     }
 }
 
-/// A known issue: a summary's digest covers its UETR, so no key finds it by its content.
 #[test]
-#[should_panic(expected = "a payment is paid twice")]
 fn an_old_summary_is_not_paid_again_by_a_resend_without_its_uetr_and_with_a_later_date() {
-    assert_ne!(resend_summary_without_uetr("E", 20, 11)[0], "ACSC", "a payment is paid twice");
+    for id in ["E", "NOTPROVIDED", &"\u{20ac}".repeat(15)] {
+        for (later_count, day) in [(9, 11), (20, 11), (200, 20)] {
+            let statuses = resend_summary_without_uetr(id, later_count, day);
+            assert_eq!(statuses, ["PDNG DUPL", "ACSC"], "{id} {later_count} {day}");
+        }
+    }
 }
 
 /// Returns `count` payments of `amount` to distinct creditors, each with its own `id_name`.
@@ -492,6 +494,16 @@ fn a_payment_is_withheld_if_the_read_budget_leaves_a_summary_unread() {
     assert_eq!(submit_new_payments(&mut chain, [(1, 1)]), "ACSC");
 }
 
+#[test]
+fn a_resend_with_a_later_date_is_withheld_if_its_summary_exceeds_the_budget() {
+    let mut chain = create_chain_with_full_blocks();
+    let date = "<IntrBkSttlmDt>2026-03-20</IntrBkSttlmDt><ChrgBr>";
+    let resend = list_equal_payments("TxId", 2, 1)[0].replace("TxId 0", "UETR 0");
+    let message = format_message(&[resend.replace("<ChrgBr>", date)]);
+    let ledger = Ledger { time: "2026-03-20T12:00:00Z".parse().unwrap(), ..create_latest_ledger() };
+    assert_eq!(chain.submit_message(&ledger, &message), "PDNG DUPL");
+}
+
 /// A known issue: each summary of the amount must be read, because no key has its content.
 #[test]
 #[should_panic(expected = "a new payment is withheld")]
@@ -506,4 +518,14 @@ fn a_new_payment_settles_beside_summaries_in_many_full_blocks() {
 fn a_new_payroll_settles_beside_as_many_summaries_of_its_amount() {
     let statuses = submit_new_payments(&mut create_summary_chain([(1, 1100)]), [(1, 1100)]);
     assert_eq!(statuses.matches("ACSC").count(), 1100, "a new payment is withheld");
+}
+
+/// A known issue: the work of each payment grows with the summaries, so many senders can time out.
+#[test]
+#[should_panic(expected = "a new payment reads every summary")]
+fn a_new_payment_reads_few_of_the_summaries_of_its_amount() {
+    let message = format_message(&list_equal_payments("TxId", 1, 1));
+    let (_, records) = create_summary_chain([(1, 700)]).run_lookups(&message);
+    let record_count: usize = records.by_key.values().map(Vec::len).sum();
+    assert!(record_count < 700, "a new payment reads every summary");
 }

@@ -97,10 +97,6 @@ impl HistoryReader<'_> {
             if let Some(event) = self.read_candidate(position, bank, key)? {
                 let record = self.create_record(position, &event)?;
                 records.by_key.entry(key).or_default().extend(record);
-                let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
-                if payment.is_some_and(|it| it.summary.is_some()) {
-                    self.read_block_time(position, &mut records)?;
-                }
             }
         }
         self.read_listings(bank, &Vec::from_iter(lookup.listed_keys.clone()), &mut records)?;
