@@ -1,4 +1,4 @@
-# Bug 256: at version 1, a payroll with only TxIds starves behind single payments (open)
+# Bug 256: at version 1, a payroll with only TxIds starves behind single payments (partly fixed)
 
 **Found by.** An independent test of payments during an upgrade.
 
@@ -9,10 +9,13 @@ settled after 12 s, or got 503 after 14 s. Nothing was paid wrongly.
 **Cause.** Each attempt compares 250,000 pairs, which takes about 1 s. Its precondition has the key
 `SummaryWithUetr`, to which each single payment adds a record, and each retry starts again.
 
-**Why it is open.** The key is needed, because a summary does not show its `TxId`. The lock of bug 239
-would have to cover the single payments too, which would then wait for each retry, and it covers only one
-replica. A retry should compare only the new records; that was not attempted. From version 2, new attempts
-record no summaries.
+**Fix.** A payment that an attempt found to be new keeps the height of that lookup, and a retry compares it only
+with later summaries. The earlier ones stay distinct, because their content is fixed and an unpaid one never becomes
+paid. In one run of the same case, two payrolls settled after 1.1 and 1.2 s.
 
-**Test.** `a_payroll_with_transaction_ids_does_not_contend_with_single_payments_at_version_1`, an expected
-failure.
+**What stays open.** The key is needed, because a summary does not show its `TxId`. A retry still reads the summaries
+again, so single payments that arrive faster than one retry takes can fail all 16 attempts. The lock of bug 239
+would have to cover the single payments too, and it covers only one replica. From version 2, new attempts record no summaries.
+
+**Tests.** `a_retry_compares_a_new_payment_only_with_later_summaries`.
+`a_payroll_with_transaction_ids_does_not_contend_with_single_payments_at_version_1` is an expected failure.

@@ -52,6 +52,9 @@ pub struct Instruction {
     pub(crate) placeholder_id: Option<TransferId>,
     /// See [`extend_summary_lookup`](crate::extend_summary_lookup).
     pub(crate) max_summary_count: usize,
+    /// The height at which an earlier attempt found the payment to be new, or 0. The summaries up to
+    /// it stay distinct, because their content is fixed and an unpaid one never becomes paid.
+    pub(crate) compared_height: u64,
     pub(crate) resolution: Resolution,
 }
 

@@ -249,6 +249,7 @@ impl PaymentReader<'_> {
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 max_summary_count: MAX_CANDIDATE_COUNT,
+                compared_height: 0,
                 resolution: Resolution::New(id),
             };
             instruction.fingerprint = instruction.details.compute_fingerprint(instruction.origin);

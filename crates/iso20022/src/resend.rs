@@ -176,7 +176,12 @@ pub fn resolve_payments(
     resolver.collect_siblings(&resends);
     resolver.run_pass(&mut resends, Resolver::check_resend);
     resolver.collect_siblings(&pending);
-    resolver.run_pass(&mut pending, |resolver, it| Some(resolver.resolve_unrecorded(it)));
+    for instruction in pending {
+        instruction.resolution = resolver.resolve_unrecorded(instruction);
+        if matches!(instruction.resolution, Resolution::New(_)) {
+            instruction.compared_height = records.height;
+        }
+    }
 }
 
 /// A `TxId`, an amount, and whether the payment has a UETR.
@@ -429,7 +434,9 @@ impl<'a> Resolver<'a> {
                     found.iter().filter(|it| !self.claimed_ids.contains(&it.transfer.id));
                 unclaimed.take(candidate.max_record_count + 1).collect()
             });
-            for record in records.iter() {
+            let skipped_height =
+                if candidate.is_summary_key { instruction.compared_height } else { 0 };
+            for record in records.iter().filter(|it| it.position.height > skipped_height) {
                 match instruction.compare_record(record) {
                     Resemblance::Duplicate => return Some(reject(record.transfer.id)),
                     Resemblance::Ambiguous => ambiguous_id = Some(record.transfer.id),

@@ -51,8 +51,9 @@ impl Chain {
         self.records.iter().filter(|record| record.status == Status::Settled).count()
     }
 
-    fn find_payments(&self, lookup: &PaymentLookup) -> PaymentRecords {
+    pub fn find_payments(&self, lookup: &PaymentLookup) -> PaymentRecords {
         let mut found = PaymentRecords {
+            height: self.records.len() as u64,
             activation_time_ms: self.activation_time_ms,
             has_earlier_leader: self.has_earlier_leader,
             ..PaymentRecords::default()

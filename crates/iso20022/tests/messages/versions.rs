@@ -3,7 +3,7 @@
 use zledger_api::{
     Direction, EntryKind, Position, StatementEncoder, StatementEntry, StatementLine,
 };
-use zledger_iso20022::{Camt053Encoder, convert_payment, resolve_payments};
+use zledger_iso20022::{Camt053Encoder, convert_payment, create_lookup, resolve_payments};
 use zledger_types::{PaymentRecords, ProtocolVersion, RegionId, Transfer};
 
 use crate::chain::Chain;
@@ -502,6 +502,29 @@ fn a_resend_with_a_later_date_is_withheld_if_its_summary_exceeds_the_budget() {
     let message = format_message(&[resend.replace("<ChrgBr>", date)]);
     let ledger = Ledger { time: "2026-03-20T12:00:00Z".parse().unwrap(), ..create_latest_ledger() };
     assert_eq!(chain.submit_message(&ledger, &message), "PDNG DUPL");
+}
+
+#[test]
+fn a_retry_compares_a_new_payment_only_with_later_summaries() {
+    let ledger = create_version_1_ledger();
+    let message = format_message(&list_equal_payments("TxId", 1, 1));
+    let original = list_equal_payments("UETR", 1, 21)[20].replace("UETR 20", "TxId 0");
+    let original = ledger.create_transfer(&parse_instruction(format_message(&[original])).unwrap());
+    // No real record changes its height. The original at height 20 shows which ones are skipped.
+    for (height, is_compared) in [(20, false), (21, true)] {
+        let mut chain = create_summary_chain([(1, 20)]);
+        let (mut payments, records) = chain.run_lookups(&message);
+        resolve_payments(&mut payments, &records, RegionId(0), ledger.version);
+        assert!(payments[0].instruction.as_ref().unwrap().is_recorded());
+        chain.record_transfer(original.clone());
+        chain.records[0].position.height = height;
+        for _ in 0..2 {
+            let records = chain.find_payments(&create_lookup(&payments));
+            resolve_payments(&mut payments, &records, RegionId(0), ledger.version);
+            let is_withheld = !payments[0].instruction.as_ref().unwrap().is_recorded();
+            assert_eq!(is_withheld, is_compared, "height {height}");
+        }
+    }
 }
 
 /// A known issue: each summary of the amount must be read, because no key has its content.
