@@ -18,7 +18,7 @@ another format, so an English month now counts as its number, and a day that a f
 `reference_is_recognized_after_a_spreadsheet_has_reformatted_it`.
 
 **Cost.** More rows need `--allow-new-rows` or a label if they have the accounts and amount of an earlier transfer:
-`2027.1` matches `2027.10`, and `Dez-27` matches `2027-03`, because only the English months are known. Each reference outside ASCII is encoded once more, and has
+`2027.1` matches `2027.10`. Each reference outside ASCII is encoded once more, and has
 an index entry for each such character.
 
 **Limit.** A misreading that recovers less than a third of a reference is another text. Only a label or ids cover every change.
@@ -44,6 +44,37 @@ and `killed_monthly_import_is_resumed_on_another_machine` guard against false re
 **Cost.** `--resume` is refused for a file that repeats earlier accounts and amounts, if no run has reserved it, or 0.2.0 began it. A
 file without a recorded row can read every reservation.
 
-**Open.** Without `--resume`, a file in which every reference changed equals a file of further payments, so no rule can separate them:
-`file_whose_references_all_changed_is_not_paid_again_without_resume`. A changed row that was merged in from an older file equals a
-forgotten monthly payment in the same way: `changed_row_of_an_older_file_is_not_paid_again`.
+That height was later replaced: see bugs 267 to 269.
+
+## Every row changed, or a row of an older file
+
+**Found by.** The same test.
+
+**Symptom.** The forms above were still paid again without `--resume` if no row was unchanged, and with it if the row was merged
+in from an older file. In the other direction, `Taxi 2027` was refused after `Tax 2027`.
+
+**Cause.** The search knew no time, weekday, translated month or rounded number, and took any word for a month. `--resume`
+compared only the debits since the resumed import began.
+
+**Fix.** A changed file with a recorded row is compared by accounts and amount with the whole history. The search reads a
+time, drops weekdays, and takes the month names of 59 locales from `pure-rust-locales`. It also matches a number with its first 15 digits,
+truncated or rounded, and with digit grouping or a currency sign. Two words of one format match only if they name one month.
+
+**Tests.** `changed_row_of_an_older_file_is_not_paid_again`, `file_whose_references_all_changed_is_not_paid_again_without_resume`,
+and new cases of the two tests of the search. `dates_of_one_series_differ` guards against false refusals.
+
+**Cost.** A recurring payment that is added to or corrected in an imported file needs `--allow-new-rows`, as it does under a label.
+With equal accounts and amount, a month matches any day that can be in it, a date matches itself with a time, and a number of over
+15 digits matches its rounded form.
+
+**Cannot be fixed.** Two histories give the command the same ledger, file and options, and need opposite results.
+
+| Paid | Next file | First history | Second history | Expected failure |
+|---|---|---|---|---|
+| `Rent` | `Lease` | The only row was rewritten | A further payment | `file_whose_references_were_all_rewritten_is_not_paid_again_without_resume` |
+| `2027.1` | `2027.10` | A spreadsheet saved one as the other | January, then October | `october_differs_from_january_in_a_reference_that_is_a_decimal_number` |
+
+The second is refused. Refusing the first would refuse every file without a label that repeats any earlier accounts and amount, such as
+`Rent April` after `Rent March`; bug 267 is what that did to `--resume` alone. Notations that the search does not read, such as a
+formula and its result, are paid again in the same way unless `--resume` is given. A word in no listed language still counts as
+any month against another format, so `Invoice 7` matches `46210`.

@@ -6,6 +6,7 @@
 pub mod accounts;
 mod amount;
 mod ascii_windows;
+mod calendar_words;
 mod cell_values;
 mod derived_ids;
 mod earlier_debits;
@@ -23,6 +24,7 @@ mod sender;
 mod similar_rows;
 mod table;
 pub mod transfers;
+mod unchecked_rows;
 mod unlabeled;
 
 use std::path::PathBuf;

@@ -2,16 +2,35 @@
 //!
 //! The order of a date's fields and the names of its months depend on the locale. So two dates match if
 //! their formats differ and one has every number of the other. Dates of one format match only
-//! if they differ in zero padding or in the length of a month's name.
+//! if they differ in zero padding or in the name of one month. A format can also omit the weekday, and
+//! the time or its last fields.
 
-use super::repertoires::fold_text;
+use std::sync::LazyLock;
 
-const MONTH_NAMES: &str =
-    "january february march april may june july august september october november december";
-/// The longest abbreviation of a month's name.
-const MAX_ABBREVIATION_LENGTH: usize = 4;
+use regex::Regex;
+
+use super::{
+    calendar_words::{can_be_same_month, is_redundant_word, list_months},
+    repertoires::fold_text,
+};
+
 /// The day after which a spreadsheet counts a date that it shows as a number.
 const SERIAL_EPOCH: jiff::civil::Date = jiff::civil::date(1899, 12, 30);
+/// The number of significant digits that a spreadsheet keeps.
+const MAX_DIGIT_COUNT: usize = 15;
+const SEPARATORS: [char; 11] = ['-', '/', '.', ',', ' ', '年', '月', '日', '년', '월', '일'];
+/// The lengths that [`CellDate::time`] can have.
+const TIME_LENGTHS: [usize; 4] = [0, 4, 6, 9];
+
+static TIME_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?xi) (?: ^ | \s | T )
+        (?: (?: (?<am_prefix> 上午 | 午前 | 오전 ) | (?<pm_prefix> 下午 | 午後 | 오후 ) ) \s? )?
+        (?<hour> [0-9]{1,2} ) : (?<minute> [0-9]{2} )
+        (?: : (?<second> [0-9]{2} ) (?: [.,] (?<fraction> [0-9]+ ) )? )?
+        (?: \s? (?: (?<am> a ) | (?<pm> p ) ) \.? \s? m \.? )?
+        \s? (?: Z | UTC | GMT | Uhr )? (?: [+-] [0-9]{2} :? [0-9]{2} )? $";
+    Regex::new(pattern).expect("a constant")
+});
 
 /// A field of a date, or the punctuation between two numbers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,100 +44,226 @@ pub enum Field {
     Separator(char),
 }
 
-/// A reference that can be a date.
+/// Two times can be equal if the stored keys of one and the search keys of the other share a key.
+#[derive(Clone, Hash)]
+pub enum TimeKey {
+    Whole(String),
+    /// A time without its last fields.
+    Prefix(String),
+}
+
+/// A reference that can be a date, a time, or both.
 pub struct CellDate {
+    /// Omits the time and the redundant words.
     pub format: Vec<Field>,
     /// Years are without their century.
     pub numbers: Vec<u32>,
     /// Folded, and empty if there is none.
     word: String,
+    /// The digits `HHMMSSfff` of the 24-hour time, as far as the reference has them.
+    time: String,
 }
 
 impl CellDate {
     /// Accepts two or three fields, of which one can be a word, or a count of days from 2009 to 2064.
+    /// A time can follow or replace them.
     pub fn parse(reference: &str) -> Option<Self> {
-        let text = reference.trim();
-        let text = ["00:00:00", "00:00", "0:00"]
-            .iter()
-            .find_map(|it| text.strip_suffix(it))
-            .unwrap_or(text);
+        let (text, time) = split_time(reference.trim());
+        let mut date = Self { format: Vec::new(), numbers: Vec::new(), word: String::new(), time };
         if let Ok(day_count @ 40_000..=60_000) = text.parse::<i32>() {
-            let date = SERIAL_EPOCH + jiff::Span::new().days(day_count);
-            let numbers = [date.year() % 100, date.month().into(), date.day().into()];
-            return Some(Self {
-                format: vec![Field::Serial],
-                numbers: numbers.map(|it| it as u32).into(),
-                word: String::new(),
-            });
+            let day = SERIAL_EPOCH + jiff::Span::new().days(day_count);
+            let numbers = [day.year() % 100, day.month().into(), day.day().into()];
+            date.format.push(Field::Serial);
+            date.numbers.extend(numbers.map(|it| it as u32));
+            return Some(date);
         }
-        let (mut format, mut numbers, mut separator) = (Vec::new(), Vec::new(), None);
-        let mut word = String::new();
-        for part in text.split_inclusive(['-', '/', '.', ',', ' ', '年', '月', '日']) {
-            let field = part.trim_end_matches(['-', '/', '.', ',', ' ', '年', '月', '日']);
+        // Each word has the length of the format before it.
+        let (mut words, mut separator) = (Vec::new(), None);
+        for part in text.split_inclusive(SEPARATORS) {
+            let field = part.trim_end_matches(SEPARATORS);
             if field.is_empty() {
                 continue;
             }
-            if field.chars().all(char::is_alphabetic) && !format.contains(&Field::Word) {
-                format.push(Field::Word);
-                // The only common abbreviation that is no prefix of its name.
-                word = fold_text(field).replace("mrz", "mar");
+            if field.chars().all(char::is_alphabetic) {
+                words.push((date.format.len(), field));
                 separator = None;
                 continue;
             }
             let number: u32 = field.parse().ok()?;
-            format.extend(separator.map(Field::Separator));
-            format.push(match (field.len(), number) {
+            date.format.extend(separator.map(Field::Separator));
+            date.format.push(match (field.len(), number) {
                 (4, 1900..=2099) => Field::Year,
                 (..=2, _) => Field::Number,
                 _ => return None,
             });
-            numbers.push(number % 100);
+            date.numbers.push(number % 100);
             separator = part[field.len()..].chars().next();
         }
-        let field_count = numbers.len() + usize::from(format.contains(&Field::Word));
-        (2..=3).contains(&field_count).then_some(Self { format, numbers, word })
+        if date.numbers.is_empty() {
+            return (words.is_empty() && !date.time.is_empty()).then_some(date);
+        }
+        let mut words = Vec::from_iter(words.into_iter().map(|(index, it)| (index, fold_text(it))));
+        // `mar` is a weekday and a month, and the weekday comes first.
+        while words.len() > usize::from(date.numbers.len() < 3) {
+            let list_redundant = || (0..words.len()).filter(|&it| is_redundant_word(&words[it].1));
+            let index = list_redundant().min_by_key(|&it| !list_months(&words[it].1).is_empty())?;
+            words.remove(index);
+        }
+        let field_count = date.numbers.len() + words.len();
+        if let Some((index, word)) = words.pop() {
+            date.format.insert(index, Field::Word);
+            date.word = word;
+        }
+        (2..=3).contains(&field_count).then_some(date)
     }
 
     /// Returns what two dates of one format share if they are equal.
     pub fn get_key(&self) -> (Vec<Field>, Vec<u32>, String) {
-        (self.format.clone(), self.numbers.clone(), self.word.chars().take(3).collect())
+        let word = if list_months(&self.word).is_empty() { &self.word } else { "" };
+        (self.format.clone(), self.numbers.clone(), word.to_owned())
     }
 
-    /// Returns whether the words are equal, or one abbreviates the other.
+    /// Returns the keys under which the time is stored.
+    pub fn list_stored_time_keys(&self) -> impl Iterator<Item = TimeKey> {
+        self.list_time_prefixes().map(TimeKey::Prefix).chain([TimeKey::Whole(self.time.clone())])
+    }
+
+    /// Returns the keys of the times that equal this one, extend it, or are a prefix of it.
+    pub fn list_search_time_keys(&self) -> impl Iterator<Item = TimeKey> {
+        let own_keys = [TimeKey::Whole, TimeKey::Prefix].map(|create| create(self.time.clone()));
+        self.list_time_prefixes().map(TimeKey::Whole).chain(own_keys)
+    }
+
+    fn list_time_prefixes(&self) -> impl Iterator<Item = String> {
+        let lengths = TIME_LENGTHS.into_iter().filter(|&length| length < self.time.len());
+        lengths.map(|length| self.time[..length].to_owned())
+    }
+
+    /// Returns whether the words are equal, or can name one month.
     pub fn has_same_word(&self, other: &Self) -> bool {
-        let abbreviates = |short: &str, long: &str| {
-            short.chars().count() <= MAX_ABBREVIATION_LENGTH && long.starts_with(short)
-        };
-        self.word == other.word
-            || abbreviates(&self.word, &other.word)
-            || abbreviates(&other.word, &self.word)
+        self.word == other.word || can_be_same_month(&self.word, &other.word)
     }
 
     /// Returns whether the dates, which have different formats, can be equal.
     pub fn can_equal(&self, other: &Self) -> bool {
-        let [left, right] = [self, other].map(|it| it.word.chars().next());
-        left.zip(right).is_none_or(|(left, right)| left == right)
-            && (self.is_within(other) || other.is_within(self))
+        let [own_months, other_months] = [self, other].map(Self::list_named_months);
+        let has_matching_words = if own_months == [None] || other_months == [None] {
+            let [left, right] = [self, other].map(|it| it.word.chars().next());
+            left.zip(right).is_none_or(|(left, right)| left == right)
+        } else {
+            self.has_same_word(other)
+        };
+        has_matching_words
+            && own_months.iter().any(|&own_month| {
+                other_months.iter().any(|&other_month| {
+                    self.is_within(own_month, other, other_month)
+                        || other.is_within(other_month, self, own_month)
+                })
+            })
     }
 
-    /// Returns whether `other` has each number of this date, and any day that it adds is the first.
-    fn is_within(&self, other: &Self) -> bool {
-        let (own, mut rest) = (self.list_numbers(), other.list_numbers());
+    /// Returns whether `other` has each number of this date, and can be a day of it if it is a month.
+    /// `own_month` and `other_month` are the numbers for which their words stand.
+    fn is_within(&self, own_month: Option<u32>, other: &Self, other_month: Option<u32>) -> bool {
+        let own = Vec::from_iter(self.numbers.iter().copied().chain(own_month));
+        let mut rest = Vec::from_iter(other.numbers.iter().copied().chain(other_month));
         for number in &own {
             let Some(index) = rest.iter().position(|it| it == number) else { return false };
             rest.swap_remove(index);
         }
         let is_month = own.len() == 2 && self.format.contains(&Field::Year);
-        let has_unknown_word = !self.word.is_empty() && own.len() == self.numbers.len();
-        !is_month || has_unknown_word || rest.iter().all(|&day| day == 1)
+        let has_unknown_word = !self.word.is_empty() && own_month.is_none();
+        let months = own_month.or(self.get_month()).zip(other_month.or(other.get_month()));
+        !is_month
+            || has_unknown_word
+            || rest.iter().all(|&day| day == 1)
+            || months.is_none_or(|(own, other)| own == other)
     }
 
-    /// Returns the numbers, and that of the month if the word is its English name or an abbreviation.
-    fn list_numbers(&self) -> Vec<u32> {
-        let is_named = |name: &str| self.word.len() >= 3 && name.starts_with(&self.word);
-        let month = MONTH_NAMES.split(' ').zip(1..).find(|&(name, _)| is_named(name));
-        self.numbers.iter().copied().chain(month.map(|(_, number)| number)).collect()
+    /// Returns the month of a date without a word, if the format shows which number that is.
+    fn get_month(&self) -> Option<u32> {
+        match self.format[..] {
+            _ if !self.word.is_empty() => None,
+            [Field::Year | Field::Serial, ..] => self.numbers.get(1).copied(),
+            [Field::Number, _, Field::Year] => self.numbers.first().copied(),
+            _ => None,
+        }
     }
+
+    /// Returns the months that the word can name, or only `None` if there is no such word.
+    fn list_named_months(&self) -> Vec<Option<u32>> {
+        let months = list_months(&self.word);
+        if months.is_empty() { vec![None] } else { months.into_iter().map(Some).collect() }
+    }
+}
+
+/// The form of a reference that a spreadsheet reads as a value or a formula, or writes for one. It saves
+/// any other text unchanged.
+#[derive(PartialEq, Eq, Hash)]
+pub struct CellShape {
+    /// The reference with `0` for each run of digits.
+    pattern: String,
+    kind: CellKind,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum CellKind {
+    Date,
+    Formula,
+    /// A number in any notation, or the error of a formula.
+    Other,
+}
+
+impl CellShape {
+    pub fn parse(reference: &str) -> Option<Self> {
+        let text = reference.trim();
+        let is_date = |date: CellDate| date.word.is_empty() || !list_months(&date.word).is_empty();
+        let kind =
+            if normalize_decimal(text).is_none() && CellDate::parse(text).is_some_and(is_date) {
+                CellKind::Date
+            } else if (text.contains(char::is_numeric) && !text.contains(char::is_alphabetic))
+                || (text.starts_with('#') && text.ends_with(['!', '?']))
+            {
+                CellKind::Other
+            } else if text.starts_with(['=', '+', '-', '@']) {
+                CellKind::Formula
+            } else {
+                return None;
+            };
+        let characters = text.chars().map(|it| if it.is_ascii_digit() { '0' } else { it });
+        let mut characters = Vec::from_iter(characters);
+        characters.dedup_by(|left, right| (*left, *right) == ('0', '0'));
+        Some(Self { pattern: String::from_iter(characters), kind })
+    }
+
+    /// Returns false for two references of one pattern and for two dates, whose values can be compared,
+    /// and for two formulas, because a save writes the result.
+    pub fn can_be_conversion_of(&self, other: &Self) -> bool {
+        self.pattern != other.pattern && (self.kind != other.kind || self.kind == CellKind::Other)
+    }
+}
+
+/// Returns `text` without the time at its end, and [`CellDate::time`].
+fn split_time(text: &str) -> (&str, String) {
+    let Some(captures) = text.contains(':').then(|| TIME_PATTERN.captures(text)).flatten() else {
+        return (text, String::new());
+    };
+    let get_group = |name| captures.name(name).map(|it| it.as_str());
+    let hour: u32 = captures["hour"].parse().expect("the pattern has one or two digits");
+    let hour = match (
+        get_group("am").or(get_group("am_prefix")),
+        get_group("pm").or(get_group("pm_prefix")),
+    ) {
+        (Some(_), _) => hour % 12,
+        (_, Some(_)) => hour % 12 + 12,
+        _ => hour,
+    };
+    let (minute, second) = (&captures["minute"], get_group("second").unwrap_or(""));
+    let fraction = get_group("fraction").map(|it| format!("{it:0<3.3}")).unwrap_or_default();
+    (
+        text[..captures.get_match().start()].trim_end(),
+        format!("{hour:02}{minute}{second}{fraction}"),
+    )
 }
 
 /// Returns whether the references are two dates of one format, as `1/12/2027` and `11/2/2027` are.
@@ -128,11 +273,40 @@ pub fn are_different_dates(left: &str, right: &str) -> bool {
 }
 
 /// Returns the digits of a decimal number without its outer zeros, with a point as the separator.
+/// A format can add a currency or percent sign, and group the digits before the decimal separator.
 pub fn normalize_decimal(reference: &str) -> Option<String> {
-    let text = reference.trim();
-    let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
-    let is_number =
-        !whole.is_empty() && whole.chars().chain(fraction.chars()).all(|it| it.is_ascii_digit());
-    is_number
-        .then(|| format!("{}.{}", whole.trim_start_matches('0'), fraction.trim_end_matches('0')))
+    let text = reference.trim_matches(|it: char| it.is_whitespace() || "%$€£¥".contains(it));
+    let (whole, fraction) = text.rsplit_once(['.', ',']).unwrap_or((text, ""));
+    let mut groups = whole.split(['.', ',', '\'', ' ', '\u{a0}']);
+    let is_grouped = groups.clone().skip(1).all(|group| group.len() == 3);
+    let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+    (!whole.is_empty() && is_grouped && groups.clone().all(is_digits) && is_digits(fraction)).then(
+        || {
+            let whole = String::from_iter(&mut groups);
+            format!("{}.{}", whole.trim_start_matches('0'), fraction.trim_end_matches('0'))
+        },
+    )
+}
+
+/// Returns what a spreadsheet makes of the result of [`normalize_decimal`] by truncating or rounding
+/// it to [`MAX_DIGIT_COUNT`] digits, in that form. It is empty if `decimal` has no more digits.
+pub fn list_rounded_decimals(decimal: &str) -> Vec<String> {
+    let fraction_length = decimal.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let digits = decimal.replace('.', "");
+    let Some((kept, dropped)) = digits.trim_start_matches('0').split_at_checked(MAX_DIGIT_COUNT)
+    else {
+        return Vec::new();
+    };
+    let kept: u64 = kept.parse().expect("15 digits fit in u64");
+    let increment_count = match dropped.trim_end_matches('0') {
+        "" => 0,
+        dropped => 1 + u64::from(dropped >= "5"),
+    };
+    let format_decimal = |increment| {
+        let rounded = format!("{}{}", kept + increment, "0".repeat(dropped.len()));
+        let padded = format!("{rounded:0>width$}", width = fraction_length + 1);
+        let (whole, fraction) = padded.split_at(padded.len() - fraction_length);
+        normalize_decimal(&format!("{whole}.{fraction}"))
+    };
+    (0..increment_count).filter_map(format_decimal).collect()
 }

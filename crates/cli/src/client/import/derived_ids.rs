@@ -25,7 +25,8 @@ use super::{
     Rows,
     earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
     sender::{Lane, Sender},
-    similar_rows::{Payment, SimilarRows, split_row},
+    similar_rows::SimilarRows,
+    unchecked_rows::UncheckedRows,
 };
 
 /// Changing what is hashed would make a repeated import pay again.
@@ -95,16 +96,14 @@ pub fn check_rows_are_new(rows: &Rows<TransferRequest>, indexes: &[usize]) -> Re
 
 /// Fails if a row that is not recorded differs from an earlier transfer only in its id, its deadline
 /// or the spelling of its reference, as after the file was saved or generated again.
-///
-/// `resumed_heights` has row indexes, each with a block height. Such a row also matches a debit from that
-/// height on that no row of the file accounts for, whatever their references are.
+/// Also fails if one of `unchecked_rows` matches a debit that no row of the file accounts for.
 pub async fn check_rows_are_unchanged(
     sender: &Sender<'_, TransferRequest>,
     rows: &Rows<TransferRequest>,
     recorded_indexes: &[usize],
     search: &SearchArguments,
     is_resumed: bool,
-    resumed_heights: &[(usize, u64)],
+    unchecked_rows: &UncheckedRows<'_>,
 ) -> Result<()> {
     if recorded_indexes.len() == rows.items.len() {
         return Ok(());
@@ -120,19 +119,13 @@ pub async fn check_rows_are_unchanged(
     });
     // A batch of an earlier run can arrive during the search.
     let new_ids: HashSet<_> = new_indexes.clone().map(|it| rows.items[it].id).collect();
-    let resumed_rows: HashMap<Payment, _> = (resumed_heights.iter().rev())
-        .map(|&(index, height)| (split_row(&rows.items[index]).0, (index, height)))
-        .collect();
-    let find_resumed_row = |debit: &Debit| {
-        let payment: Payment = [&debit.payer, &debit.payee, &debit.amount];
-        let &(index, height) = resumed_rows.get(&payment)?;
-        (debit.height >= height && !is_recorded(debit.id)).then_some(index)
-    };
+    let find_unchecked_row =
+        |debit: &Debit| unchecked_rows.find_row(debit).filter(|_| !is_recorded(debit.id));
     let find_changed = async |_: &Lane, debits: &[Debit]| {
         Ok(debits.iter().filter(|it| !new_ids.contains(&it.id)).find_map(|debit| {
             let candidates = if is_recorded(debit.id) { &*distinct_rows } else { &*new_rows };
             let similar_index = candidates.find_row(debit);
-            let index = similar_index.or_else(|| find_resumed_row(debit))?;
+            let index = similar_index.or_else(|| find_unchecked_row(debit))?;
             Some((rows.lines[index], debit.id, debit.time, similar_index.is_some()))
         }))
     };
@@ -144,7 +137,7 @@ pub async fn check_rows_are_unchanged(
     ensure!(
         is_similar,
         "line {line} equals transfer {id} of {time} in its accounts and amount. That transfer may \
-         belong to the import that --resume continues, and no row of this file has it, so the row \
+         belong to another form of this file, and no row of this file has it, so the row \
          may be that payment with a changed reference; nothing was sent.\n  \
          If it is, restore the reference or remove the row.\n  \
          If such rows are further payments, add --allow-new-rows. If no row of this file was sent \

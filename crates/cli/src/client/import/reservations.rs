@@ -15,7 +15,6 @@ use std::{collections::HashSet, ops::Range, time::Duration};
 use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep};
 use zledger_client::api::{MAX_BATCH_ITEMS, Position, Transfer, TransferRequest, Uuid};
-use zledger_types::{IMPORT_MARKER_PREFIX, MAX_REFERENCE_BYTES};
 
 use super::{
     markers::{
@@ -47,8 +46,6 @@ pub struct Claim {
     payer_filter: u64,
     /// Likewise, of each row's accounts and amount.
     payment_filter: u128,
-    /// With `--resume`: the height at which the continued import began, or 0 if that is unknown.
-    resumed_height: Option<u64>,
 }
 
 impl Claim {
@@ -56,8 +53,7 @@ impl Claim {
     pub fn new(run_id: u64, lane: &Lane, transfers: &[TransferRequest]) -> Self {
         let rows = lane.row_indexes.iter().map(|&index| &transfers[index]);
         let file_digest = compute_file_digest(rows.clone()) as u64;
-        let mut claim =
-            Self { run_id, file_digest, payer_filter: 0, payment_filter: 0, resumed_height: None };
+        let mut claim = Self { run_id, file_digest, payer_filter: 0, payment_filter: 0 };
         for TransferRequest { debit_account, credit_account, amount, .. } in rows {
             let payment = format!("{debit_account} {credit_account} {amount}");
             claim.payer_filter |= 1 << (compute_digest(debit_account.as_bytes()) % 64);
@@ -73,31 +69,23 @@ impl Claim {
 
     /// `open_distance` is the reservation's number minus that of the oldest open one.
     fn format_note(&self, open_distance: u64) -> String {
-        let Self { run_id, file_digest, payer_filter, payment_filter, resumed_height } = self;
-        let note = format!(
+        let Self { run_id, file_digest, payer_filter, payment_filter } = self;
+        format!(
             "start {run_id:x} {file_digest:x} {payer_filter:x} {payment_filter:x} {open_distance:x}"
-        );
-        match resumed_height.map(|height| format!("{note} {height:x}")) {
-            Some(full) if IMPORT_MARKER_PREFIX.len() + full.len() <= MAX_REFERENCE_BYTES => full,
-            Some(_) => format!("{note} 0"),
-            None => note,
-        }
+        )
     }
 
     /// Also returns the `open_distance`.
     fn parse_note(note: &str) -> Option<(Self, u64)> {
         let mut fields = note.strip_prefix("start ")?.split(' ');
         let mut parse_field = || u128::from_str_radix(fields.next()?, 16).ok();
-        let mut claim = Self {
+        let claim = Self {
             run_id: parse_field()?.try_into().ok()?,
             file_digest: parse_field()?.try_into().ok()?,
             payer_filter: parse_field()?.try_into().ok()?,
             payment_filter: parse_field()?,
-            resumed_height: None,
         };
-        let open_distance = parse_field()?.try_into().ok()?;
-        claim.resumed_height = parse_field().and_then(|height| height.try_into().ok());
-        Some((claim, open_distance))
+        Some((claim, parse_field()?.try_into().ok()?))
     }
 }
 
@@ -152,33 +140,21 @@ impl<'a> Reservations<'a> {
         Ok(self.find_sender(position).await?.is_some_and(|claim| claim.run_id != run_id))
     }
 
-    /// Returns the height at which the import began that this file continues in a changed form, or 0
-    /// if that is unknown. Returns `None` if the rows are unchanged. `first_position` is that of the
-    /// lane's earliest recorded row. This run's reservation records the height for later runs.
-    pub async fn find_resumed_height(
-        &mut self,
-        first_position: Option<&Position>,
-    ) -> Result<Option<u64>> {
-        let own_digest = self.claim.file_digest;
-        let sender = match first_position {
-            Some(position) => self.find_sender(position).await?,
-            None => {
-                while self.find_start_height(own_digest).is_none() && self.extend_window().await? {}
-                None
+    /// Returns the height from which a debit can be one of these rows in another form. It is 0 unless
+    /// a run has reserved exactly these rows, and so has passed the checks. After that only a later,
+    /// overlapping import counts, and the result is `None` if there is none.
+    pub async fn find_unchecked_height(&mut self) -> Result<Option<u64>> {
+        loop {
+            let has_own_rows = |it: &Reservation| it.claim.file_digest == self.claim.file_digest;
+            if let Some(index) = self.window.iter().rposition(has_own_rows) {
+                let mut later = self.window[index + 1..].iter();
+                let overlapping = later.find(|it| it.claim.may_overlap(&self.claim));
+                return Ok(overlapping.map(|it| it.position.height));
             }
-        };
-        let own_height = self.find_start_height(own_digest);
-        let height =
-            own_height.or_else(|| self.find_start_height(sender?.file_digest)).unwrap_or(0);
-        self.claim.resumed_height = Some(height);
-        Ok(own_height.is_none().then_some(height))
-    }
-
-    /// Returns the lowest height at which a run with `file_digest` in the window, or an import that it
-    /// continued, began.
-    fn find_start_height(&self, file_digest: u64) -> Option<u64> {
-        let runs = self.window.iter().filter(|it| it.claim.file_digest == file_digest);
-        runs.map(|it| it.claim.resumed_height.unwrap_or(it.position.height)).min()
+            if !self.extend_window().await? {
+                return Ok(Some(0));
+            }
+        }
     }
 
     /// Returns the claim of the run that sent the row at `position`. Release 0.2.0 recorded none.

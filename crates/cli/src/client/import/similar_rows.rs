@@ -15,7 +15,9 @@ use zledger_client::api::TransferRequest;
 
 use super::{
     ascii_windows::WindowIndex,
-    cell_values::{CellDate, Field, are_different_dates, normalize_decimal},
+    cell_values::{
+        CellDate, Field, TimeKey, are_different_dates, list_rounded_decimals, normalize_decimal,
+    },
     earlier_debits::Debit,
     encodings::list_encoded_forms,
     misreadings::{Characters, list_recoveries},
@@ -44,10 +46,12 @@ enum Key {
     /// A character that [`list_recoveries`] has.
     Recovered(char),
     Decimal(String),
-    /// The format and one number of a [`CellDate`].
-    Date(Vec<Field>, u32),
+    /// One of [`list_rounded_decimals`].
+    RoundedDecimal(String),
+    /// The format, one number and the time of a [`CellDate`].
+    Date(Vec<Field>, u32, TimeKey),
     /// See [`CellDate::get_key`].
-    WholeDate((Vec<Field>, Vec<u32>, String)),
+    WholeDate((Vec<Field>, Vec<u32>, String), TimeKey),
 }
 
 /// Two references of one class other than `Other` are similar only if they fold to the same text.
@@ -118,10 +122,16 @@ impl<'a> SimilarRows<'a> {
             signatures[index] = Signature::new(reference, distrusts_all_scripts);
             let mut keys =
                 vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
-            keys.extend(normalize_decimal(reference).map(Key::Decimal));
+            if let Some(decimal) = normalize_decimal(reference) {
+                keys.extend(list_rounded_decimals(&decimal).into_iter().map(Key::RoundedDecimal));
+                keys.push(Key::Decimal(decimal));
+            }
             if let Some(date) = CellDate::parse(reference) {
-                keys.push(Key::WholeDate(date.get_key()));
-                keys.extend(date.numbers.iter().map(|&it| Key::Date(date.format.clone(), it)));
+                for time in date.list_stored_time_keys() {
+                    let create_key = |&number| Key::Date(date.format.clone(), number, time.clone());
+                    keys.extend(date.numbers.iter().map(create_key));
+                    keys.push(Key::WholeDate(date.get_key(), time));
+                }
                 date_formats.insert(date.format);
             }
             if class != ReferenceClass::Ascii {
@@ -174,24 +184,35 @@ impl<'a> SimilarRows<'a> {
         .or_else(|| self.find_same_bytes(payment, reference))
         .or_else(|| self.find_lossy_save(payment, reference))
         .or_else(|| self.find_lossy_misreading(payment, reference))
-        .or_else(|| self.find_cell_value(payment, reference))
+        .or_else(|| self.find_decimal(payment, reference))
+        .or_else(|| self.find_date(payment, reference))
     }
 
-    fn find_cell_value(&self, payment: Payment, reference: &str) -> Option<usize> {
-        let find_decimal = |it| self.list_candidates(payment, Key::Decimal(it)).next();
-        let row = normalize_decimal(reference).and_then(find_decimal).or_else(|| {
-            let date = CellDate::parse(reference)?;
-            let mut candidates = self.list_candidates(payment, Key::WholeDate(date.get_key()));
-            let equal = candidates
-                .find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.has_same_word(&date)));
-            if equal.is_some() {
-                return equal;
-            }
-            let formats = self.date_formats.iter().filter(|&format| *format != date.format);
-            let keys = formats
-                .flat_map(|format| date.numbers.iter().map(|&it| Key::Date(format.clone(), it)));
-            let mut candidates = keys.flat_map(|key| self.list_candidates(payment, key));
-            candidates.find(|(_, it)| CellDate::parse(it).is_some_and(|it| it.can_equal(&date)))
+    fn find_decimal(&self, payment: Payment, reference: &str) -> Option<usize> {
+        let decimal = normalize_decimal(reference)?;
+        let rounded_keys = list_rounded_decimals(&decimal).into_iter().map(Key::Decimal);
+        let keys =
+            rounded_keys.chain([Key::RoundedDecimal(decimal.clone()), Key::Decimal(decimal)]);
+        keys.flat_map(|key| self.list_candidates(payment, key)).map(|(index, _)| index).next()
+    }
+
+    fn find_date(&self, payment: Payment, reference: &str) -> Option<usize> {
+        let date = CellDate::parse(reference)?;
+        let find_candidate = |key, is_match: fn(&CellDate, &CellDate) -> bool| {
+            let mut candidates = self.list_candidates(payment, key);
+            candidates.find(|(_, it)| CellDate::parse(it).is_some_and(|it| is_match(&it, &date)))
+        };
+        let row = date.list_search_time_keys().find_map(|time| {
+            let key = Key::WholeDate(date.get_key(), time.clone());
+            find_candidate(key, CellDate::has_same_word).or_else(|| {
+                let formats = self.date_formats.iter().filter(|&format| *format != date.format);
+                let mut pairs =
+                    formats.flat_map(|it| date.numbers.iter().map(move |&number| (it, number)));
+                pairs.find_map(|(format, number)| {
+                    let key = Key::Date(format.clone(), number, time.clone());
+                    find_candidate(key, CellDate::can_equal)
+                })
+            })
         });
         row.map(|(index, _)| index)
     }
@@ -585,7 +606,26 @@ mod tests {
             ("2027-05", &["Mai 27", "май.27"]),
             ("1/3", &["03-Jan", "01. Mrz"]),
             ("4711.10", &["4711.1", "4711,1", "4711.100"]),
-            ("4711.00", &["4711"]),
+            ("4711.00", &["4711", "4,711.0"]),
+            ("1234.5", &["1,234.50", "1.234,50 €", "$1,234.50"]),
+            ("50%", &["50.00%"]),
+            ("1234567890123456", &["1234567890123450", "1234567890123460"]),
+            ("00123456789012345678", &["123456789012345000", "123456789012346000"]),
+            ("9999999999999999", &["10000000000000000"]),
+            ("0.01234567890123456", &["0.0123456789012345"]),
+            ("2027-03-01", &["Monday, March 1, 2027", "3/1/2027 12:00:00 AM", "Mo, 01.03.2027"]),
+            ("2027-03-02", &["mar. 2 mars 2027", "2 марта 2027 г.", "2027년 3월 2일"]),
+            ("2027-03-02", &["martes, 2 de marzo de 2027", "terça-feira, 2 de março de 2027"]),
+            ("2027-03-01 10:30", &["3/1/2027 10:30", "01.03.2027 10:30:00", "2027-03-01", "46447"]),
+            ("2027-03-01T22:30:15.1234Z", &["3/1/27 10:30 PM", "2027-03-01 22:30:15.123"]),
+            ("2027-03-01 22:30", &["1/3/2027 10:30:00 p. m.", "2027-03-01 오후 10:30:00"]),
+            ("22:30", &["10:30 PM", "22:30:00"]),
+            ("2027-03-15", &["March 2027", "03/2027"]),
+            ("15/03/2027", &["03/2027"]),
+            ("2027-03", &["3/27/2027"]),
+            ("January 2027", &["ene-27", "enero 2027"]),
+            ("1 January 2027", &["01-gen-27"]),
+            ("1 maart", &["1-mrt"]),
         ] {
             for saved in forms {
                 assert!(
@@ -596,9 +636,53 @@ mod tests {
         }
     }
 
+    /// A known issue: a spreadsheet saves `2027.10` as `2027.1`.
+    #[test]
+    #[should_panic(expected = "a further payment is refused")]
+    fn october_differs_from_january_in_a_reference_that_is_a_decimal_number() {
+        assert!(!is_found("2027.10", "2027.1"), "a further payment is refused");
+    }
+
+    #[test]
+    fn dates_of_one_series_differ() {
+        let start = jiff::civil::datetime(2027, 1, 1, 0, 0, 0, 0);
+        for (format, hour_count) in [
+            ("%F", 24),
+            ("%-m/%-d/%Y", 24),
+            ("%d.%m.%y", 24),
+            ("%-d-%b-%y", 24),
+            ("%A, %B %-d, %Y", 24),
+            ("%a %d/%m/%Y", 24),
+            ("%FT%T", 12),
+            ("%-m/%-d/%Y %-I:%M %p", 12),
+            ("Rent %F %R", 12),
+        ] {
+            let times = start.series(jiff::Span::new().hours(hour_count)).take(400);
+            let references = Vec::from_iter(times.map(|it| it.strftime(format).to_string()));
+            let rows = Vec::from_iter(references.iter().map(|it| create_row(it)));
+            for (index, reference) in references.iter().enumerate().step_by(13) {
+                let other_rows = SimilarRows::new(&rows, (0..400).filter(|&it| it != index), false);
+                let found = other_rows.find_row(&create_debit(reference)).map(|it| &references[it]);
+                assert_eq!(found, None, "{reference}");
+            }
+        }
+    }
+
     #[test]
     fn references_of_other_payments_differ() {
         for (left, right) in [
+            ("Tax 2027", "Taxi 2027"),
+            ("Rent 1", "Rental 01"),
+            ("Mai 2027", "2027-06"),
+            ("Juni 2027", "Jul-27"),
+            ("październik 2027", "listopad 2027"),
+            ("2027-03-01 10:30", "3/1/2027 10:30 PM"),
+            ("2027-03-01 10:30:05", "2027-03-01 10:30:06"),
+            ("2027-03-01 00:00", "2027-03-01 12:00"),
+            ("Rent 2027-03-01", "Fee 2027-03-01"),
+            ("1234567890123456", "1234567890123457"),
+            ("1234567890123454", "1234567890123460"),
+            ("1.2.10", "1.2.1"),
             ("Müller 4711", "Müller 4712"),
             ("2027-03-01", "2027-01-03"),
             ("2027-03-01", "4/1/2027"),

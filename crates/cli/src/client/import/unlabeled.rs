@@ -12,6 +12,7 @@ use super::{
     reservations::{Claim, Reservations},
     sender::{RowResult, Sender},
     transfers::Arguments,
+    unchecked_rows::UncheckedRows,
 };
 
 pub struct UnlabeledImport<'a> {
@@ -47,11 +48,10 @@ impl<'a> UnlabeledImport<'a> {
         {
             check_rows_are_new(self.rows, &recorded_indexes)?;
         }
-        let resumed_heights =
-            self.find_resumed_heights(&recorded).await.context("nothing was sent")?;
         if self.arguments.allow_new_rows {
             return Ok(());
         }
+        let unchecked = self.find_unchecked_rows(&recorded).await.context("nothing was sent")?;
         let search = &self.arguments.search;
         check_rows_are_unchanged(
             self.sender,
@@ -59,7 +59,7 @@ impl<'a> UnlabeledImport<'a> {
             &recorded_indexes,
             search,
             self.arguments.resume,
-            &resumed_heights,
+            &unchecked,
         )
         .await?;
         if let Some(Reservations { lane, .. }) = self.reservations.iter().find(|it| it.is_blocked())
@@ -78,26 +78,25 @@ impl<'a> UnlabeledImport<'a> {
         Ok(())
     }
 
-    /// With `--resume`, returns the index of each unrecorded row of a changed lane, with the height at
-    /// which that lane's earlier import began.
-    async fn find_resumed_heights(
+    /// Returns no row unless the run continues an import, or `--resume` says that it may.
+    async fn find_unchecked_rows(
         &mut self,
         recorded: &BTreeMap<usize, Position>,
-    ) -> Result<Vec<(usize, u64)>> {
-        let mut heights = Vec::new();
-        for reservations in self.reservations.iter_mut().filter(|_| self.arguments.resume) {
+    ) -> Result<UncheckedRows<'a>> {
+        let mut unchecked = UncheckedRows::new(!recorded.is_empty());
+        if !self.arguments.resume && recorded.is_empty() {
+            return Ok(unchecked);
+        }
+        for reservations in &mut self.reservations {
             let indexes = reservations.lane.row_indexes.iter();
-            let mut new_indexes =
-                indexes.clone().filter(|it| !recorded.contains_key(it)).peekable();
-            let first_position =
-                indexes.filter_map(|it| recorded.get(it)).min_by_key(|it| it.height);
+            let mut new_indexes = indexes.filter(|it| !recorded.contains_key(it)).peekable();
             if new_indexes.peek().is_some()
-                && let Some(height) = reservations.find_resumed_height(first_position).await?
+                && let Some(height) = reservations.find_unchecked_height().await?
             {
-                heights.extend(new_indexes.map(|&index| (index, height)));
+                new_indexes.for_each(|&it| unchecked.add_row(it, &self.rows.items[it], height));
             }
         }
-        Ok(heights)
+        Ok(unchecked)
     }
 
     /// `recorded` has the positions of the recorded rows, by their indexes.

@@ -202,7 +202,7 @@ async fn killed_import_is_not_forgotten_after_many_others() {
 }
 
 /// Imports `row` behind an unfinished import. The timeout is short, so failures are retried.
-async fn import_after_wait(cluster: &TestCluster, row: &str, option: &str) {
+pub(super) async fn import_after_wait(cluster: &TestCluster, row: &str, option: &str) {
     let file = create_file(add_header(row));
     let command = format!("transfer import {} {option} --timeout 2", file.path().display());
     wait_until("the file is imported", async || {
