@@ -18,6 +18,22 @@ not say which origins a checkpoint has, and that format is released.
 refused read without the fix.
 
 **Cost.** A replaced disk counts for the readable checkpoint only after its copy. If no replica has the origin,
-the others' accounts advance after about 12 s. Readiness does not wait for the copy: if every disk is replaced
-before one copy ends, the accounts return only [from a third region](bug-240-third-region-did-not-relay-its-mirror.md)
-or from their own.
+the others' accounts advance after about 12 s.
+
+## Readiness did not wait for the copy
+
+A replica was ready before its copy began. An operator who replaced each disk once the previous replica was ready
+could erase every copy. Short of that, a majority without the origin advanced past the last copy if its holder was
+down for 9 s.
+
+**Fix.** At protocol version 3, a replica that has lacked an origin since its start is not ready while that link is
+autonomous. It still votes and serves. The wait ends when no holder answers, and after 2 minutes if other work
+defers the copy, because a restored region has no source at all. Requests without a leader no longer count as
+unanswered: no holder answers then, and the count would have ended the wait.
+
+**Tests.** `checkpoints::replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_region` on real processes,
+and `outages::replaced_disk_without_a_leader_does_not_give_up_its_copy` in the mirror's simulation.
+
+**Cost.** In an outage, a replaced disk is ready 3 s and one copy later, or 12 s later if no replica has the origin.
+A holder that is silent for 9 s still counts as lost if a majority lacks the origin. Waiting for it would refuse
+the reads of every other origin for as long as it is down.

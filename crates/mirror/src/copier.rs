@@ -18,6 +18,9 @@ const REQUEST_TIMEOUT_MS: u64 = 500;
 /// After this many consecutive requests without a reply, no holder has the origin. That takes 9 s,
 /// and asks each of them at least twice.
 const MAX_UNANSWERED_COUNT: usize = 2 * MAX_REPLICA_COUNT;
+/// Other work can defer the first copy for long. Readiness waits for its start at most this long,
+/// because every replica of a restored region may lack the origin.
+const FIRST_COPY_TIMEOUT_MS: u64 = 120_000;
 
 /// A copy of the accounts at `height`, of which those below `next_id` are written.
 struct PartialCopy {
@@ -36,10 +39,14 @@ pub struct Copier {
     source: (u8, bool),
     copy: Option<PartialCopy>,
     unanswered_count: usize,
+    /// Whether the store has had the origin since it was opened.
+    has_had_origin: bool,
+    /// The time of the first poll with a current view.
+    current_since_ms: Option<u64>,
 }
 
 impl Copier {
-    pub fn new(origin: RegionId) -> Self {
+    pub fn new(origin: RegionId, store: &Store) -> Self {
         Self {
             origin,
             height: None,
@@ -47,6 +54,8 @@ impl Copier {
             source: (0, false),
             copy: None,
             unanswered_count: 0,
+            has_had_origin: store.get_height(origin.index()) > 0,
+            current_since_ms: None,
         }
     }
 
@@ -56,8 +65,16 @@ impl Copier {
         self.unanswered_count >= MAX_UNANSWERED_COUNT
     }
 
+    /// Returns whether the store began without the origin, and another holder may yet supply it.
+    pub fn is_first_copy_pending(&self, now_ms: u64) -> bool {
+        let is_overdue =
+            self.current_since_ms.is_some_and(|ms| now_ms >= ms + FIRST_COPY_TIMEOUT_MS);
+        !self.has_had_origin && !self.has_no_source() && (self.copy.is_some() || !is_overdue)
+    }
+
     /// Sends a request if one is due. `is_deferred` cancels the copy in favor of other work.
-    /// Unless `is_view_current`, the other holders may have unpinned the checkpoint in `view`.
+    /// Unless `is_view_current`, the other holders may be unreachable, or have unpinned the
+    /// checkpoint in `view`, so their silence does not count.
     pub fn poll_request(
         &mut self,
         now_ms: u64,
@@ -72,6 +89,10 @@ impl Copier {
         let has_progress = self.height.replace(height) != Some(height);
         let is_needed =
             view.peers[origin.index()].alarm.is_none() && !store.is_readable(origin.index());
+        self.has_had_origin |= store.is_readable(origin.index());
+        if is_view_current {
+            self.current_since_ms.get_or_insert(now_ms);
+        }
         if !is_needed {
             self.unanswered_count = 0;
         }

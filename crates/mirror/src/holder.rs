@@ -46,13 +46,14 @@ pub struct Holder {
 
 impl Holder {
     pub fn new(store: Store, config: &MirrorConfig) -> Self {
+        let copiers = config.iter_origins().map(|origin| (origin, Copier::new(origin, &store)));
         Self {
+            copiers: copiers.collect(),
             store,
             pacer: Pacer::default(),
             queue: VecDeque::new(),
             target: None,
             scans: config.genesis.region_ids().map(|_| None).collect(),
-            copiers: config.iter_origins().map(|origin| (origin, Copier::new(origin))).collect(),
             clean_at_ms: 0,
             sent_status: None,
         }
@@ -176,16 +177,24 @@ impl Holder {
         &mut self,
         now_ms: u64,
         view: &RegionView,
+        has_leader: bool,
         defer_large: bool,
         outbox: &mut Outbox,
     ) {
         let is_active = |scan: &ScanWriter| now_ms < scan.written_at_ms + SCAN_IDLE_MS;
         let is_deferred = defer_large || self.scans.iter().flatten().any(is_active);
         let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
-        let is_view_current = self.target.as_ref().is_some_and(|it| it.number <= latest_number);
+        let is_view_current =
+            has_leader && self.target.as_ref().is_some_and(|it| it.number <= latest_number);
         for copier in self.copiers.values_mut() {
             copier.poll_request(now_ms, view, is_view_current, &self.store, is_deferred, outbox);
         }
+    }
+
+    /// See [`Mirror::list_uncopied_origins`](crate::Mirror::list_uncopied_origins).
+    pub fn list_uncopied_origins(&self, now_ms: u64) -> Vec<RegionId> {
+        let pending = self.copiers.iter().filter(|(_, it)| it.is_first_copy_pending(now_ms));
+        pending.map(|(&origin, _)| origin).collect()
     }
 
     /// Returns the status if it changed or is due again.

@@ -238,6 +238,13 @@ impl Mirror {
             || self.holder.as_ref().is_some_and(Holder::has_background_work)
     }
 
+    /// Lists the regions whose accounts this replica has lacked since its start, and may yet copy
+    /// from another replica. Replacing that replica's disk could lose them until their region returns.
+    pub fn list_uncopied_origins(&self, now: Now) -> Vec<RegionId> {
+        let holder = self.holder.as_ref();
+        holder.map_or_else(Vec::new, |holder| holder.list_uncopied_origins(now.monotonic_ms()))
+    }
+
     fn has_origins(&self) -> bool {
         self.buffers.len() > 1
     }
@@ -286,7 +293,8 @@ impl Mirror {
         let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
         holder.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {
-            holder.poll_copies(now_ms, view, should_defer, &mut self.outbox);
+            let has_leader = self.leader_replica.is_some();
+            holder.poll_copies(now_ms, view, has_leader, should_defer, &mut self.outbox);
         }
         if let Some(leader) = self.leader_replica
             && let Some(status) = holder.poll_status(now_ms)

@@ -85,6 +85,8 @@ pub(crate) struct Context {
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     pub is_updating_mirror: AtomicBool,
+    /// See [`Mirror::list_uncopied_origins`](zledger_mirror::Mirror::list_uncopied_origins).
+    pub uncopied_origins: Mutex<Vec<RegionId>>,
 }
 
 impl Context {

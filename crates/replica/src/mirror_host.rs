@@ -99,6 +99,7 @@ impl Actor for MirrorHost {
             }
         }
         self.context.is_updating_mirror.store(self.mirror.has_background_work(), Ordering::Relaxed);
+        *self.context.uncopied_origins.lock() = self.mirror.list_uncopied_origins(now);
         Ok(Some(now.monotonic_us + TICK_US))
     }
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use zledger_merkle::hash_leaf;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
-use zledger_types::{Genesis, MemberSet, Signer};
+use zledger_types::{Genesis, MemberSet, Now, Signer};
 
 use crate::cluster_id::ClusterId;
 use crate::context::Context;
@@ -130,6 +130,7 @@ impl<P: Ports> Replica<P> {
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
             is_updating_mirror: false.into(),
+            uncopied_origins: Mutex::new(mirror.list_uncopied_origins(Now::default())),
         });
         Ok(Self {
             node: Node::new(context.clone(), consensus, incarnation),

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use zledger_client::api::OutcomeStatus::{Held, Settled};
-use zledger_client::api::{Account, Checkpoint, Position};
+use zledger_client::api::{Account, Checkpoint, LinkMode, Position};
 use zledger_client::{Client, Error, Method};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    CURRENCY, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+    CURRENCY, TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
 };
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -110,6 +110,31 @@ async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
     write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
     wait_until("they advance again", async || reader.read_everywhere().await == [3; 6]).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_region() {
+    let cluster = start_funded_cluster(3).await;
+    write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
+    for account in ["fra:1:2", "va:1:2"] {
+        wait_for_remote_read(&cluster, "sg", account, |account| account.available == "1").await;
+    }
+    for peer in ["fra", "va"] {
+        cluster.controller.cut(Some(["sg", peer]), false).await.unwrap();
+    }
+    wait_until("both links of sg are autonomous", async || {
+        let links = cluster.get_newest_status("sg").await.links;
+        links.values().all(|link| link.mode == LinkMode::Autonomous)
+    })
+    .await;
+    // A new leader has no changes in its memory, so only the stored mirrors have the accounts.
+    let replicas = cluster.list_leader_first("sg").await;
+    for replica in &replicas {
+        cluster.controller.wipe(replica).await.unwrap();
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    let clients = replicas.iter().map(|replica| cluster.pin_client("bank-1", replica)).collect();
+    assert_eq!(RemoteReader { clients, highest_checkpoint: 0 }.read_everywhere().await, [1; 6]);
 }
 
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself

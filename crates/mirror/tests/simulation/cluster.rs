@@ -177,7 +177,7 @@ impl Cluster {
         }
     }
 
-    fn get_now(&self) -> Now {
+    pub fn get_now(&self) -> Now {
         Now { monotonic_us: self.now_ms * 1000, unix_ms: self.now_ms }
     }
 

@@ -214,3 +214,36 @@ fn replaced_disks_do_not_advance_past_the_last_copy_of_a_region() {
     run_with_reads(&mut cluster, 40_000);
     assert!((0..REPLICA_COUNT).all(|replica| cluster.verify_read(0, replica, 2, 0)));
 }
+
+fn lacks_first_copy(cluster: &Cluster, replica: usize) -> bool {
+    let (mirror, _) = cluster.regions[0].replicas[replica].process.as_ref().unwrap();
+    !mirror.list_uncopied_origins(cluster.get_now()).is_empty()
+}
+
+#[test]
+fn replaced_disk_without_a_leader_does_not_give_up_its_copy() {
+    let mut cluster = start_loaded_cluster(&[200; 3]);
+    cluster.regions[0].is_cut_off = true;
+    cluster.run_for(2000);
+    cluster.elect_leader(0, 2);
+    cluster.replace_disk(0, 1, MemoryDisk::new());
+    cluster.run_for(1000);
+    for replica in &mut cluster.regions[0].replicas {
+        replica.process.as_mut().unwrap().0.handle_leader(None, 0);
+    }
+    cluster.run_for(20_000);
+    assert!(lacks_first_copy(&cluster, 1), "no holder could answer without a leader");
+    cluster.elect_leader(0, 2);
+    cluster.run_until(5000, |cluster| !lacks_first_copy(cluster, 1));
+    assert!([1, 2].iter().all(|&origin| cluster.verify_read(0, 1, origin, 0)));
+}
+
+#[test]
+fn replaced_disks_stop_waiting_for_a_copy_that_no_holder_has() {
+    let mut cluster = start_loaded_cluster(&[200; 3]);
+    cluster.regions[0].is_cut_off = true;
+    cluster.run_for(2000);
+    (0..REPLICA_COUNT).for_each(|replica| cluster.replace_disk(0, replica, MemoryDisk::new()));
+    assert!(lacks_first_copy(&cluster, 0));
+    cluster.run_until(15_000, |it| (0..REPLICA_COUNT).all(|index| !lacks_first_copy(it, index)));
+}

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    ChannelView, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView, ReplicaStatus,
-    Stream, TimeSource, get_unix_ms,
+    ChannelView, ClockStatus, Currency, Head, LinkMode, LinkStatus, Now, ProtocolVersion, RegionId,
+    RegionView, ReplicaStatus, Stream, TimeSource, get_unix_ms,
 };
 
 use super::Service;
@@ -150,10 +150,28 @@ impl<P: Ports> Service<P> {
                 "a certified head that confirms its stored state, and its peers' accounts"
                     .to_owned(),
             ),
-            _ => (self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS).then(|| {
-                format!("a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms")
+            _ if self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS => Some(format!(
+                "a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms"
+            )),
+            _ => self.find_uncopied_origin().map(|origin| {
+                let name = self.context.genesis.get_region_name(origin);
+                format!("a copy of the accounts of {name}, whose link is autonomous")
             }),
         }
+    }
+
+    /// Returns a region whose accounts this replica must copy from a peer before another disk is
+    /// replaced. Before protocol version 3, the peers may be unable to answer.
+    fn find_uncopied_origin(&self) -> Option<RegionId> {
+        let view = self.context.history.get_view();
+        let is_stopped = |region: RegionId| view.peers[region.index()].alarm.is_some();
+        let can_copy = view.administration.protocol_version >= ProtocolVersion::V3
+            && view.readable_checkpoint > 0
+            && !is_stopped(self.context.region());
+        self.context.uncopied_origins.lock().iter().copied().find(|&origin| {
+            let mode = view.peers[origin.index()].link.mode;
+            can_copy && mode == LinkMode::Autonomous && !is_stopped(origin)
+        })
     }
 
     /// Returns the time since the last seal was executed.
