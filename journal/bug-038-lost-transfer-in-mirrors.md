@@ -22,5 +22,23 @@ a seal that no other region knew became a durable layer.
 **Tests.** `restore::*` in the mirror's simulation. Each gave a wrong balance with the fix disabled.
 
 **Cost.** 65 bytes per push. A scan ends up to a checkpoint later. Before the activation, every change
-crosses the link twice. A mirror that an earlier release has already corrupted is not detected: its
-`mirror-*` files must be deleted.
+crosses the link twice.
+
+## Mirrors that an earlier release had corrupted
+
+**How it showed.** After the same restore under release 0.2.0, an upgrade and the activation of version 3, all six
+replicas of the other regions still answered 300.00 for a balance of 1000.00. Copies and relayed scans could also
+spread such a mirror, to a replaced disk or to another region.
+
+**Fix.** Nothing identifies a wrong mirror, so every one with data from before version 3 is a *legacy* mirror, and
+so is a copy of it. Its manifest keeps the ledger id as its owner. It is never relayed to another region. After the
+activation its holder discards it, and gets the accounts from their origins. The member at position `n` does so after
+`30 n` advances of the readable checkpoint with all links connected. An advance needs a majority, so on a slow link
+the later holders wait for the earlier ones. Discarding all at the activation would have refused every remote read
+for a whole scan, and for a whole outage if one began then.
+
+**Tests.** `upgrade::*` in the mirror's simulation. The rebuild, the mark of a copy and the refusal to relay each fail
+a test when disabled. On real processes, the last replica answered 1000.00 after 90 s, and no read was refused.
+
+**Cost.** One full scan per replica and origin, and one more for a disk that is replaced later and executes the old
+blocks. A wrong mirror answers until its turn. A region with one voter refuses remote reads during its scan.

@@ -27,6 +27,8 @@ struct PartialCopy {
     height: u64,
     next_id: AccountId,
     writer: LayerWriter,
+    /// Whether any part came from a legacy store.
+    is_legacy: bool,
 }
 
 /// The requesting end, for one origin.
@@ -119,7 +121,7 @@ impl Copier {
     pub fn apply_reply(
         &mut self,
         now_ms: u64,
-        CopyReply { request, head, accounts, next_id }: CopyReply,
+        CopyReply { request, head, accounts, next_id, is_legacy }: CopyReply,
         store: &mut Store,
         pacer: &mut Pacer,
     ) -> io::Result<()> {
@@ -135,6 +137,7 @@ impl Copier {
         if let Some(head) = store.find_equal_head(origin, head) {
             return store.pin_copy(origin, request.checkpoint, head);
         }
+        let is_legacy = is_legacy || copy.as_ref().is_some_and(|copy| copy.is_legacy);
         let mut writer = match copy {
             None => store.create_writer(next_id.is_some())?,
             Some(copy) if copy.height == height => copy.writer,
@@ -144,8 +147,11 @@ impl Copier {
         writer.append(&accounts)?;
         if let Some(next_id) = next_id {
             (self.copy, self.request_at_ms) =
-                (Some(PartialCopy { height, next_id, writer }), now_ms);
+                (Some(PartialCopy { height, next_id, writer, is_legacy }), now_ms);
             return Ok(());
+        }
+        if is_legacy {
+            store.mark_legacy();
         }
         store.replace_lower_layers(origin, writer, height)?;
         store.pin_copy(origin, request.checkpoint, head)

@@ -10,6 +10,7 @@ use crate::change_buffer::Delta;
 use crate::copier::Copier;
 use crate::message::{HolderMessage, HolderStatus, OriginStatus, Outbox, ScanChunk, SessionId};
 use crate::pacer::Pacer;
+use crate::rebuild::RebuildSchedule;
 use crate::store::{LayerWriter, Store};
 use crate::target::Target;
 
@@ -22,6 +23,9 @@ const SCAN_TIMEOUT_MS: u64 = 30_000;
 /// A scan without a chunk for this long no longer defers copies. The leader may have excluded this
 /// holder from it.
 const SCAN_IDLE_MS: u64 = 5000;
+/// After its legacy layers are discarded, a holder waits this long for a scan. A copy could be of
+/// another holder's legacy layers.
+const REBUILD_COPY_DELAY_MS: u64 = 10_000;
 
 /// A scan whose chunks are being written.
 struct ScanWriter {
@@ -40,6 +44,8 @@ pub struct Holder {
     /// Indexed by origin.
     scans: Vec<Option<ScanWriter>>,
     copiers: BTreeMap<RegionId, Copier>,
+    rebuild_schedule: RebuildSchedule,
+    copies_deferred_until_ms: u64,
     clean_at_ms: u64,
     sent_status: Option<(HolderStatus, u64)>,
 }
@@ -54,6 +60,8 @@ impl Holder {
             queue: VecDeque::new(),
             target: None,
             scans: config.genesis.region_ids().map(|_| None).collect(),
+            rebuild_schedule: RebuildSchedule::new(config),
+            copies_deferred_until_ms: 0,
             clean_at_ms: 0,
             sent_status: None,
         }
@@ -85,8 +93,9 @@ impl Holder {
     ) -> io::Result<()> {
         if let Some(view) = view {
             self.store.set_readable_checkpoint(view.readable_checkpoint);
-            if view.administration.protocol_version >= ProtocolVersion::V3 {
-                self.store.bind_to_directory();
+            if view.administration.protocol_version >= ProtocolVersion::V3 && self.store.is_legacy()
+            {
+                self.rebuild_if_due(now_ms, view, defer_large)?;
             }
         }
         self.store.discard_damaged_layers();
@@ -107,6 +116,31 @@ impl Holder {
             self.clean_at_ms = now_ms;
         }
         Ok(())
+    }
+
+    fn rebuild_if_due(
+        &mut self,
+        now_ms: u64,
+        view: &RegionView,
+        is_deferred: bool,
+    ) -> io::Result<()> {
+        if self.store.has_layers() {
+            // A replica that still executes its log sees advances of the past.
+            if !self.is_view_current(view) || !self.rebuild_schedule.poll_is_due(view, is_deferred)
+            {
+                return Ok(());
+            }
+            tracing::info!("rebuilding the mirrors from before protocol version 3");
+            self.copies_deferred_until_ms = now_ms + REBUILD_COPY_DELAY_MS;
+        }
+        self.scans.fill_with(|| None);
+        self.store.clear()
+    }
+
+    /// Returns whether `view` has the checkpoint of the leader's target.
+    fn is_view_current(&self, view: &RegionView) -> bool {
+        let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
+        self.target.as_ref().is_some_and(|target| target.number <= latest_number)
     }
 
     fn apply_message(&mut self, now_ms: u64, message: HolderMessage) -> io::Result<()> {
@@ -182,10 +216,10 @@ impl Holder {
         outbox: &mut Outbox,
     ) {
         let is_active = |scan: &ScanWriter| now_ms < scan.written_at_ms + SCAN_IDLE_MS;
-        let is_deferred = defer_large || self.scans.iter().flatten().any(is_active);
-        let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
-        let is_view_current =
-            has_leader && self.target.as_ref().is_some_and(|it| it.number <= latest_number);
+        let is_deferred = defer_large
+            || now_ms < self.copies_deferred_until_ms
+            || self.scans.iter().flatten().any(is_active);
+        let is_view_current = has_leader && self.is_view_current(view);
         for copier in self.copiers.values_mut() {
             copier.poll_request(now_ms, view, is_view_current, &self.store, is_deferred, outbox);
         }

@@ -25,6 +25,7 @@ mod message;
 mod mirror;
 mod pacer;
 mod reader;
+mod rebuild;
 mod standby;
 mod store;
 mod target;

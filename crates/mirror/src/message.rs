@@ -114,6 +114,8 @@ pub struct CopyReply {
     pub head: PinnedHead,
     pub accounts: Chunk,
     pub next_id: Option<AccountId>,
+    /// See [`Contents::is_legacy`](crate::store::Contents::is_legacy).
+    pub is_legacy: bool,
 }
 
 /// From one region's leader to another's.

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_storage::Disk;
-use zledger_types::Hash;
+use zledger_types::{Hash, ProtocolVersion};
 
 use self::contents::PinnedCheckpoint;
 pub use self::contents::{Contents, LayerScan, PinnedHead};
@@ -33,8 +33,7 @@ const MAX_LAYER_COUNT: usize = 256;
 
 /// See the module documentation.
 pub struct Store {
-    /// What the next manifest has as [`Manifest::owner`].
-    owner: Hash,
+    ledger: Hash,
     directory_id: Hash,
     own_region: usize,
     reader: MirrorReader,
@@ -63,6 +62,8 @@ impl Store {
             layers: vec![Vec::new(); region_count],
             checkpoints: manifest.checkpoints,
             readable_checkpoint: 0,
+            is_legacy: manifest.owner != config.directory_id
+                && config.genesis.protocol_version() < ProtocolVersion::V3,
         };
         for (origin, descriptors) in manifest.layers.into_iter().enumerate() {
             let layers = descriptors.into_iter().map_while(|descriptor| {
@@ -77,7 +78,7 @@ impl Store {
         }
         reader.publish(contents.clone());
         Ok(Self {
-            owner: if manifest.owner == config.directory_id { manifest.owner } else { ledger },
+            ledger,
             directory_id: config.directory_id,
             own_region: config.region.index(),
             reader,
@@ -91,9 +92,29 @@ impl Store {
         })
     }
 
-    /// Makes the files valid only in this data directory. Releases 0.1 and 0.2 then discard them.
-    pub fn bind_to_directory(&mut self) {
-        self.is_dirty |= std::mem::replace(&mut self.owner, self.directory_id) != self.directory_id;
+    /// See [`Contents::is_legacy`].
+    pub fn is_legacy(&self) -> bool {
+        self.contents.is_legacy
+    }
+
+    /// Must precede the commit of a layer that was copied from a legacy store.
+    pub fn mark_legacy(&mut self) {
+        self.contents.is_legacy = true;
+    }
+
+    pub fn has_layers(&self) -> bool {
+        self.contents.layers.iter().any(|layers| !layers.is_empty())
+    }
+
+    /// Durably discards every layer and checkpoint. The store is then no legacy one.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.contents.layers.iter_mut().for_each(Vec::clear);
+        self.contents.checkpoints.clear();
+        self.contents.is_legacy = false;
+        self.heights.fill(0);
+        self.merge = None;
+        self.files.close_shared_file();
+        self.commit()
     }
 
     /// Returns the highest height at which the store has the exact accounts of `origin`.
@@ -298,7 +319,7 @@ impl Store {
         self.manifest_sequence += 1;
         let describe = |layers: &Vec<Arc<Layer>>| layers.iter().map(|l| l.descriptor).collect();
         self.manifest_slots.write(&Manifest {
-            owner: self.owner,
+            owner: if self.contents.is_legacy { self.ledger } else { self.directory_id },
             sequence: self.manifest_sequence,
             layers: self.contents.layers.iter().map(describe).collect(),
             checkpoints: self.contents.checkpoints.clone(),

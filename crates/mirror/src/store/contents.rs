@@ -54,6 +54,9 @@ pub struct Contents {
     pub checkpoints: Vec<PinnedCheckpoint>,
     /// The highest checkpoint that is known to be readable.
     pub readable_checkpoint: u64,
+    /// Whether a layer may have data from before protocol version 3, and so from a seal that a
+    /// restore of its origin discarded.
+    pub is_legacy: bool,
 }
 
 impl Contents {
@@ -76,17 +79,19 @@ impl Contents {
         let mut cursor = AccountCursor::new(layers, request.first_id);
         let accounts = cursor.read_chunk();
         let is_intact = !layers.iter().any(|layer| layer.is_damaged());
-        is_intact.then(|| CopyReply { request, head, accounts, next_id: cursor.get_next_id() })
+        let (next_id, is_legacy) = (cursor.get_next_id(), self.is_legacy);
+        is_intact.then_some(CopyReply { request, head, accounts, next_id, is_legacy })
     }
 
     /// Scans the layers of `origin` that end in `(since_height, max_height]`, if there is one.
+    /// Legacy layers never leave the region.
     pub fn scan_layers(
         &self,
         origin: usize,
         since_height: u64,
         max_height: u64,
     ) -> Option<LayerScan> {
-        let layers = self.layers.get(origin)?.iter();
+        let layers = self.layers.get(origin).filter(|_| !self.is_legacy)?.iter();
         let is_selected =
             |layer: &&Arc<Layer>| since_height < layer.height() && layer.height() <= max_height;
         let layers: Vec<_> = layers.filter(is_selected).cloned().collect();

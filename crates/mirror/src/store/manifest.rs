@@ -21,7 +21,8 @@ const MAX_MANIFEST_BYTES: u64 = 16 << 20;
 /// Its version also covers the formats of pages and layer indexes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The ledger id, or from protocol version 3 on the id of the data directory.
+    /// The id of the data directory, or the ledger id if the layers are legacy ones. Releases 0.1
+    /// and 0.2 accept only the latter.
     pub owner: Hash,
     /// Increases by one with each commit.
     pub sequence: u64,

@@ -70,6 +70,8 @@ pub struct Cluster {
     /// The longest time that a message has spent in a queue of [`Lane::Control`].
     pub max_control_delay_ms: u64,
     pub verified_read_count: u64,
+    /// While set, the random reads omit this region, whose mirrors a test has made wrong.
+    pub unverified_region: Option<usize>,
     /// By time and order of sending, with the receiving region.
     deliveries: BTreeMap<(u64, u64), (usize, Delivery)>,
     sent_count: u64,
@@ -77,13 +79,13 @@ pub struct Cluster {
     checkpoints: Vec<Arc<Checkpoint>>,
 }
 
-fn create_genesis(region_count: usize) -> Genesis {
+fn create_genesis(region_count: usize, version: ProtocolVersion) -> Genesis {
     let create_region = |index| Region {
         name: format!("r{index}"),
         banks: Vec::new(),
         replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into(); REPLICA_COUNT],
     };
-    Genesis::new((0..region_count).map(create_region).collect()).unwrap()
+    Genesis::with_protocol_version((0..region_count).map(create_region).collect(), version).unwrap()
 }
 
 fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -> RegionState {
@@ -145,7 +147,15 @@ impl RegionState {
 
 impl Cluster {
     pub fn new(seed: u64, account_counts: &[u64]) -> Self {
-        let genesis = Arc::new(create_genesis(account_counts.len()));
+        Self::with_protocol_version(seed, account_counts, ProtocolVersion::LATEST)
+    }
+
+    pub fn with_protocol_version(
+        seed: u64,
+        account_counts: &[u64],
+        version: ProtocolVersion,
+    ) -> Self {
+        let genesis = Arc::new(create_genesis(account_counts.len(), version));
         let regions = genesis.region_ids().zip(account_counts);
         let mut cluster = Self {
             regions: regions.map(|(id, &count)| create_region(&genesis, id, count)).collect(),
@@ -159,12 +169,13 @@ impl Cluster {
             drained_at_us: BTreeMap::new(),
             max_control_delay_ms: 0,
             verified_read_count: 0,
+            unverified_region: None,
             deliveries: BTreeMap::new(),
             sent_count: 0,
             heads: Cut::new(account_counts.len()),
             checkpoints: Vec::new(),
         };
-        cluster.set_protocol_version(ProtocolVersion::LATEST);
+        cluster.set_protocol_version(version);
         for region in 0..account_counts.len() {
             (0..REPLICA_COUNT).for_each(|replica| cluster.start_replica(region, replica));
         }
@@ -252,6 +263,12 @@ impl Cluster {
         (0..REPLICA_COUNT).filter(|&index| is_holder(&replicas[index])).collect()
     }
 
+    /// Returns the height of `origin` in the readable checkpoint of `region`, which must have one.
+    pub fn get_readable_height(&self, region: usize, origin: usize) -> u64 {
+        let number = self.regions[region].view.readable_checkpoint;
+        self.checkpoints[number as usize - 1].cut.get_height(RegionId(origin as u8))
+    }
+
     pub fn can_serve(&self, region: usize, replica: usize) -> bool {
         self.verify_read(region, replica, (region + 1) % self.regions.len(), 0)
     }
@@ -307,7 +324,9 @@ impl Cluster {
             _ => self.random.random_range(0..model.account_count + 5),
         };
         let replica = self.random.random_range(0..REPLICA_COUNT);
-        let is_answered = origin != region && self.verify_read(region, replica, origin, index);
+        let is_answered = origin != region
+            && self.unverified_region != Some(region)
+            && self.verify_read(region, replica, origin, index);
         self.verified_read_count += u64::from(is_answered);
     }
 

@@ -10,6 +10,7 @@ mod narrow_links;
 mod outages;
 mod random_faults;
 mod restore;
+mod upgrade;
 
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT, start_loaded_cluster};
 
 /// Requires, at every tick, that some replica of each region answers for each other region.
-fn run_with_reads(cluster: &mut Cluster, duration_ms: u64) {
+pub fn run_with_reads(cluster: &mut Cluster, duration_ms: u64) {
     let end_ms = cluster.now_ms + duration_ms;
     cluster.run_until(duration_ms, |cluster| {
         for (region, origin) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
@@ -160,7 +160,7 @@ fn region_that_returns_too_briefly_for_a_pull_does_not_stop_the_readable_checkpo
 
 /// Region 0 misses a seal of `origin` that only the holders of `relay` have, and no buffer. It then
 /// reaches every region but `origin`.
-fn miss_unbuffered_seal(cluster: &mut Cluster, origin: usize, relay: usize) {
+pub fn miss_unbuffered_seal(cluster: &mut Cluster, origin: usize, relay: usize) {
     let regions = 0..cluster.regions.len();
     let others = Vec::from_iter(regions.filter(|&region| region != origin && region != relay));
     others.iter().for_each(|&region| cluster.regions[region].is_cut_off = true);
