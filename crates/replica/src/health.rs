@@ -10,7 +10,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-use zledger_storage::{Disk, Log};
+use zledger_storage::{Disk, Log, is_damage};
 use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
 
 use crate::ReplicaConfig;
@@ -56,12 +56,6 @@ impl std::error::Error for QuarantineError {}
 pub(crate) fn create_quarantine_error(kind: QuarantineKind, cause: String) -> io::Error {
     let quarantine = Quarantine { kind, cause: truncate_cause(cause) };
     io::Error::new(io::ErrorKind::InvalidData, QuarantineError(quarantine))
-}
-
-/// Returns whether `error` shows that a file is corrupt, missing or truncated.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
 fn truncate_cause(mut cause: String) -> String {

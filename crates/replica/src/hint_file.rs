@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_merkle::hash_leaf;
-use zledger_storage::{Disk, File};
-
-use crate::health::is_damage;
+use zledger_storage::{Disk, File, open_for_overwrite};
 
 /// Exceeds the hash and the largest contents.
 const MAX_FILE_BYTES: u64 = 4096;
@@ -21,18 +19,6 @@ pub(crate) fn load_hint(disk: &dyn Disk, name: &str) -> Option<Vec<u8>> {
 fn read_contents(file: &dyn File) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
     file.read_at(0, &mut bytes).map(|()| bytes)
-}
-
-/// Opens a file of at most one physical sector, for the caller to overwrite. Creates it durably if
-/// it is missing or unreadable, because a device cannot change a part of an unreadable sector.
-pub(crate) fn open_for_overwrite(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
-    match disk.open(name).and_then(|file| read_contents(&*file).map(|_| file)) {
-        Err(error) if is_damage(&error) => {
-            let file = disk.create(name)?;
-            disk.sync_directory().map(|()| file)
-        }
-        result => result,
-    }
 }
 
 /// Stores `contents` durably. A power loss leaves the earlier ones intact, even if it destroys the

@@ -10,12 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::DiskOrigin;
 use zledger_merkle::hash_leaf;
-use zledger_storage::{Disk, Log};
+use zledger_storage::{Disk, Log, is_damage, open_for_overwrite};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
-
-use crate::health::is_damage;
-use crate::hint_file::open_for_overwrite;
 
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
 /// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash

@@ -12,15 +12,14 @@ use zledger_consensus::{
 use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
 use zledger_storage::{
-    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
-    is_unfinished_snapshot_name,
+    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_damage,
+    is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
 use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
 
 use crate::commit_record::load_commit_index;
 use crate::executor::may_follow_loss;
-use crate::health::is_damage;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };

@@ -20,6 +20,8 @@ use std::sync::Arc;
 pub use file_system::FileSystemDisk;
 pub use memory::{Fault, MemoryDisk};
 
+use crate::error::is_damage;
+
 /// The unit of atomic writes, in bytes.
 pub(crate) const SECTOR_SIZE: usize = 512;
 /// The unit that a device rewrites to change one sector, in bytes.
@@ -88,6 +90,26 @@ pub trait File: Send + Sync + Debug {
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Opens a small file, for the caller to overwrite. Creates it durably if it is missing or any part
+/// is unreadable, because a device cannot change a part of an unreadable sector.
+pub fn open_for_overwrite(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    let verify_readable = |file: Arc<dyn File>| {
+        let (length, mut sector) = (file.get_length()?, [0; PHYSICAL_SECTOR_SIZE]);
+        for offset in (0..length).step_by(sector.len()) {
+            let byte_count = (length - offset).min(sector.len() as u64) as usize;
+            file.read_at(offset, &mut sector[..byte_count])?;
+        }
+        Ok(file)
+    };
+    match disk.open(name).and_then(verify_readable) {
+        Err(error) if is_damage(&error) => {
+            let file = disk.create(name)?;
+            disk.sync_directory().map(|()| file)
+        }
+        result => result,
     }
 }
 

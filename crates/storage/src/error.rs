@@ -13,6 +13,12 @@ pub(crate) fn create_input_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, message)
 }
 
+/// Returns whether `error` shows that a file is corrupt, missing or truncated.
+pub fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
 /// Records the first failure of a writer and fails all its later operations.
 ///
 /// After a failed `fdatasync`, Linux marks the dirty pages clean, so a retry would report success

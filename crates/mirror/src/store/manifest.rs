@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
-use zledger_storage::{Disk, File};
+use zledger_storage::{Disk, File, open_for_overwrite};
 use zledger_types::Hash;
 use zledger_types::encoding::{Format, Tag};
 
@@ -40,13 +40,7 @@ pub struct ManifestSlots([Arc<dyn File>; 2]);
 
 impl ManifestSlots {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let open_slot = |name| match disk.open(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let file = disk.create(name)?;
-                disk.sync_directory().map(|()| file)
-            }
-            result => result,
-        };
+        let open_slot = |name| open_for_overwrite(disk, name);
         Ok(Self([open_slot(SLOT_NAMES[0])?, open_slot(SLOT_NAMES[1])?]))
     }
 
@@ -88,6 +82,27 @@ mod tests {
     use zledger_storage::{Fault, MemoryDisk};
 
     use super::*;
+
+    #[test]
+    fn unreadable_slot_is_replaced() {
+        // The encoding of this many checkpoints ends in the second physical sector.
+        let checkpoints = vec![PinnedCheckpoint { number: 1, heads: Vec::new() }; 3000];
+        let create_manifest = |sequence| Manifest {
+            sequence,
+            checkpoints: checkpoints.clone(),
+            ..Manifest::default()
+        };
+        for offset in [0, 4096] {
+            let disk = MemoryDisk::new();
+            let slots = ManifestSlots::open(&disk).unwrap();
+            (2..4).for_each(|sequence| slots.write(&create_manifest(sequence)).unwrap());
+            disk.make_unreadable(SLOT_NAMES[1], offset).unwrap();
+            let slots = ManifestSlots::open(&disk).unwrap();
+            assert_eq!(slots.recover_latest(&[Hash::default()]).unwrap().sequence, 2);
+            slots.write(&create_manifest(3)).unwrap();
+            assert_eq!(slots.read_latest(&[Hash::default()]).unwrap().sequence, 3);
+        }
+    }
 
     #[test]
     fn recovered_manifest_survives_a_power_cut() {
