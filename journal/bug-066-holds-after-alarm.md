@@ -68,10 +68,26 @@ operator selects two forks. Nothing can prevent that: the second may be cut off 
 ## Still open
 
 Between two regions that both lost history, decided holds end, and the others stay open. The stopped source gets
-no later checkpoint, and any of those can prove a credit that the destination has lost. The third region has them,
-but they show only counts, and the source may have reused the numbers. It could still clear the holds above every
-count, with a proof that each checkpoint's tree of holds is a prefix of the source's. That is a protocol among three
-regions, and is not built. `undelivered_hold_between_two_rolled_back_regions_is_refunded` is expected to fail.
+no later checkpoint, and any of those can prove a credit that the destination has lost. The two regions alone cannot
+decide: their disks are the same whether or not the lost blocks had that credit. So the model tried four rules by which
+the third region clears a hold, with two forks of each end.
+
+| The hold is refunded if | Result |
+|---|---|
+| Its number is above every checkpoint's `decided_count` | Unsound. A lost chain of the source sent the transfer as number 0, and a checkpoint has its lost credit. Its resend is number 1 |
+| No checkpoint's `decided_count` exceeds the final head's | Unsound. The destination's two chains each credited one hold, but from different chains of the source |
+| As the first, and the decided holds are a prefix of the source's | Sound. It clears no hold of a source that has reused a decided number, as in the test |
+| The checkpointed decisions are a prefix of the surviving chain's | Sound, and would clear the test's hold |
+
+`counts_of_the_witness_cannot_clear_a_hold_between_two_stopped_regions` keeps both counterexamples. An ignored test
+checks the sound rules.
+
+The last rule reads which transfers were decided, and a head does not show that. The tree of outcomes has numbers and
+refusals but no ids, so it is equal in the second counterexample. The trees that do commit to the ids, of the
+destination's blocks and the source's holds, can end in lost history, for which nobody has a proof. The third region
+would have to find the first head with each count, get a consistency proof for it from the stopped destination, and sign
+the result for the stopped source. That is a new protocol among three regions whose error refunds a credited transfer,
+and it is not built. `undelivered_hold_between_two_rolled_back_regions_is_refunded` is expected to fail.
 
 `zledger reconcile` lists all open holds as `undecided_holds`. A credit that no surviving head covers is unknown
 to the source, so its event can outlive a refund, like any receipt of a lost block.

@@ -44,6 +44,38 @@ enum Variant {
     NoWitnessWait,
     /// A stopped source refunds by the answer of a stopped destination.
     NoDoubleLossCheck,
+    /// It does so if this evidence of the witness, which has stopped the destination, clears the hold.
+    WitnessClearance(Clearance),
+}
+
+/// Candidate rules for a hold between two stopped regions. The gateway implements none of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Clearance {
+    /// No checkpoint has decided the hold's sequence number.
+    SequenceAboveCount,
+    /// No checkpoint has decided more holds than the final head.
+    CountNotAboveFinal,
+    /// Like `SequenceAboveCount`, and the decided holds are a prefix of the source's.
+    SourcePrefix,
+    /// The checkpointed decisions are a prefix of those under the final head.
+    DestinationPrefix,
+}
+
+impl Clearance {
+    /// `decisions` are those under the final head.
+    fn clears_next_hold(self, source: &Source, decisions: &[Decision], witness: &Witness) -> bool {
+        let count = witness.decisions.len();
+        let is_above_count = source.endings.len() >= count;
+        match self {
+            Self::SequenceAboveCount => is_above_count,
+            Self::CountNotAboveFinal => count <= decisions.len(),
+            Self::SourcePrefix => {
+                is_above_count
+                    && witness.decisions.iter().map(|it| &it.0).eq(&source.holds[..count])
+            }
+            Self::DestinationPrefix => decisions.starts_with(&witness.decisions),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -259,12 +291,17 @@ impl Closure {
                     .then(|| destination.final_count = Some(decisions.len()))
             }
             Step::Close => {
-                self.derive_ending(source, destination).map(|it| source.endings.push(it))
+                self.derive_ending(source, destination, witness).map(|it| source.endings.push(it))
             }
         }
     }
 
-    fn derive_ending(&self, source: &Source, destination: &Destination) -> Option<Ending> {
+    fn derive_ending(
+        &self,
+        source: &Source,
+        destination: &Destination,
+        witness: &Witness,
+    ) -> Option<Ending> {
         let (sequence, is_source_stopped) = (source.endings.len(), source.alarm? == Side::Source);
         let (held_id, final_count) = (*source.holds.get(sequence)?, destination.final_count?);
         let decisions = &destination.decisions[..final_count];
@@ -281,7 +318,14 @@ impl Closure {
         }
         let is_double_loss = is_source_stopped
             && destination.alarm == Some(Side::Destination)
-            && self.variant != Variant::NoDoubleLossCheck;
+            && match self.variant {
+                Variant::NoDoubleLossCheck => false,
+                Variant::WitnessClearance(rule) => {
+                    witness.has_stopped_destination.then_some(())?;
+                    !rule.clears_next_hold(source, decisions, witness)
+                }
+                _ => true,
+            };
         let has_checkpoints =
             is_source_stopped || source.has_witness_alarm || self.variant == Variant::NoWitnessWait;
         let is_checkpointed = sequence < source.checkpointed.max_count
@@ -457,6 +501,26 @@ fn closure_is_safe_with_more_chains() {
     assert_properties(Closure { max_chain_counts: [1, 3], ..FAULTY_DESTINATION });
     assert_properties(Closure { is_detailed: true, ..BOTH_FAULTY });
     assert_properties(Closure { max_chain_counts: [2, 2], ..BOTH_FAULTY });
+}
+
+fn create_clearance_model(rule: Clearance) -> Closure {
+    Closure { variant: Variant::WitnessClearance(rule), max_chain_counts: [2, 2], ..BOTH_FAULTY }
+}
+
+/// The witness's heads have only counts, and a rolled-back source reuses sequence numbers.
+#[test]
+fn counts_of_the_witness_cannot_clear_a_hold_between_two_stopped_regions() {
+    for rule in [Clearance::SequenceAboveCount, Clearance::CountNotAboveFinal] {
+        assert_counterexample(create_clearance_model(rule), CREDIT_STANDS);
+    }
+}
+
+#[test]
+#[ignore = "explores millions of states"]
+fn prefix_proofs_to_the_witness_can_clear_a_hold_between_two_stopped_regions() {
+    for rule in [Clearance::SourcePrefix, Clearance::DestinationPrefix] {
+        assert_properties(create_clearance_model(rule));
+    }
 }
 
 #[test]
