@@ -33,7 +33,8 @@ date proves nothing, because a resend may renew it. The exemption is removed: ev
 **Cost.** One more index entry for each such summary. A new payment with only a `TxId` needs a UETR if it equals
 one of them. It reads all that have its `EndToEndId` and amount, and needs a UETR if they exceed the budget. That cost
 used to end a week after the upgrade for dated payments, and is now permanent. It affects only a bank that sent
-UETRs under version 1.
+UETRs under version 1. With 1,000 such summaries among 100,000 payments of 30 days before, a payment took 19 to 28 ms
+of CPU instead of 4 to 5 (one run each, dev profile, load average 60).
 
 **Open.** Three tests are expected to fail. `a_new_payment_settles_beside_summaries_in_many_full_blocks` and
 `a_new_payroll_settles_beside_as_many_summaries_of_its_amount` show new payments that are withheld.
