@@ -32,7 +32,8 @@ defers the copy, because a restored region has no source at all. Requests withou
 unanswered: no holder answers then, and the count would have ended the wait.
 
 **Tests.** `checkpoints::replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_region` on real processes,
-and `outages::replaced_disk_without_a_leader_does_not_give_up_its_copy` in the mirror's simulation.
+and `outages::replaced_disk_without_a_leader_does_not_give_up_its_copy` in the mirror's simulation. Without the fix,
+the first got no answer to its reads for 90 s.
 
 **Cost.** In an outage, a replaced disk is ready 3 s and one copy later, or 12 s later if no replica has the origin.
 A holder that is silent for 9 s still counts as lost if a majority lacks the origin. Waiting for it would refuse
