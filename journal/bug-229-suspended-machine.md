@@ -22,10 +22,27 @@ sampled. `voter_whose_clocks_both_stopped_sets_no_time_back` and `paused_time_is
 A third test found the same with another voter down, where the late reference was the median. It is now compared with the own one too
 (`voter_whose_clocks_both_stopped_sets_no_time_back_while_another_is_down`).
 
-**Open.** Such a leader uses its last agreeing round for up to 5 s if no majority agrees afterwards. Dropping that round at the
-first disagreement would let one wrong clock pause the time, and would still leave the second until the next round. For the same reason such a
-follower reports a closed statement as open until its next round. A complete fix needs followers that check each block's time, and was not tried.
-`voter_whose_clocks_both_stopped_settles_no_expired_deadline` is expected to fail.
+**Last fix.** Such a leader, if too many voters were down to replace it, still used its last agreeing round for up to 5 s. Expired
+transfers settled, and due ISO 20022 payments got `DT04`. Such a follower reported a closed statement as open until its next round.
+
+| Design | Verdict |
+|---|---|
+| Followers check each block's time | The block is in the leader's log by then. In a bare majority only that replica can be elected, and it commits the block |
+| Drop a round at the first disagreement | One wrong clock would pause the time, and the requests that waited in the sockets precede the next round |
+| **Ask the voters after the request has arrived** | Chosen |
+
+A local transfer or a parcel with a deadline, a drain limit, a time reset, an ISO 20022 payment that a later time would change, and a
+statement that seems open although ledger time has passed it wait until a majority has answered a new request (`node/clock_check.rs`). A
+voter that is ahead by both its clocks removes the older rounds, and bounds the paused time. A voter that restarted during the pause
+shows that by its uptime, and does not adopt the late reference while no majority agrees.
+
+These fail without the fix: `voter_whose_clocks_both_stopped_settles_no_expired_deadline`,
+`leader_whose_clocks_both_stopped_settles_no_expired_transfer`, `leader_whose_clocks_both_stopped_credits_no_expired_hold` and
+`follower_whose_clocks_both_stopped_reports_no_closed_statement_as_open`. With real processes, 32 of 32 expired transfers settled and
+4 of 4 due payments got `DT04` before, and all got 503 afterwards. The ISO 20022 case has no test in the suite.
+
+Those requests take one local round trip and up to 2 ms longer. On a loaded machine, one client's p50 with a deadline was 1.1 and
+2.7 ms above that without one, in a region of 7. Other requests are unchanged.
 
 **Limit.** A suspension of most replicas equals a forward step of their wall clocks: both show only as a gain on the
 monotonic clocks. Until another region answers, deadlines wait, and other transfers are booked early.

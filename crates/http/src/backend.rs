@@ -36,6 +36,11 @@ pub trait Backend: Send + Sync + 'static {
         self.get_unix_ms()
     }
 
+    /// Waits until the estimate of the time accounts for any pause of this machine before this call.
+    fn check_clock(&self) -> impl Reply<()> {
+        async { Ok(()) }
+    }
+
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;
 

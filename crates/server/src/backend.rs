@@ -41,6 +41,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.get_wall_clock_ms()
     }
 
+    fn check_clock(&self) -> impl Reply<()> {
+        self.service.check_clock()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         self.service.get_leader()
     }

@@ -144,9 +144,24 @@ impl Batcher {
         submission: Submission,
         now: Now,
     ) -> Result<(), SubmitError> {
-        if !self.repeats.record_origin(origin) {
+        if !self.record_origin(origin) {
             return Ok(());
         }
+        self.queue_submission(origin, submission, now)
+    }
+
+    /// Returns whether `origin` is new. Call it in the order in which the submissions arrive.
+    pub fn record_origin(&mut self, origin: Origin) -> bool {
+        self.repeats.record_origin(origin)
+    }
+
+    /// Queues a submission whose `origin` [`Self::record_origin`] has accepted.
+    pub fn queue_submission(
+        &mut self,
+        origin: Origin,
+        submission: Submission,
+        now: Now,
+    ) -> Result<(), SubmitError> {
         let (covered_height, floor_height) = (submission.covered_height, self.keys.floor_height());
         let groups = group_holds(&submission.requests, self.region);
         if !groups.iter().all(|group| self.holds.is_covered(group, covered_height, floor_height)) {

@@ -9,7 +9,10 @@ use zledger_types::{
 };
 
 use super::batcher::RoundTime;
-use super::clock::{CONFIRMATION_TIMEOUT_US, ClockMessage, RETRY_INTERVAL_US, SAMPLE_INTERVAL_US};
+use super::clock::{
+    CONFIRMATION_TIMEOUT_US, ClockMessage, ProbeQueue, RETRY_INTERVAL_US, SAMPLE_INTERVAL_US,
+};
+use super::clock_check::ClockWaiter;
 use super::{Node, NodeMessage};
 use crate::Ports;
 
@@ -29,12 +32,13 @@ pub(super) struct ClockState {
     initial_ledger_ms: u64,
     /// The administration's `time_epoch` at `confirmation_start_us`, or at the last reset since.
     time_epoch: u16,
+    pub waiters: ProbeQueue<ClockWaiter>,
 }
 
 impl Node {
     pub(super) fn poll_clock(&mut self, now: Now, ports: &impl Ports) {
         if now.monotonic_us < self.clock.next_request_us
-            && !self.context.clock.lock().may_have_been_suspended(now)
+            && !self.context.clock.lock().needs_new_round(now)
         {
             return;
         }
@@ -54,8 +58,20 @@ impl Node {
         drop(clock);
         self.clock.next_request_us =
             now.monotonic_us + if is_complete { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
+        self.send_clock_request(&voters, request, now, ports);
+    }
+
+    /// Sends `request`, which has the monotonic time of `now`, to the other `voters`.
+    pub(super) fn send_clock_request(
+        &mut self,
+        voters: &[u8],
+        request: ClockMessage,
+        now: Now,
+        ports: &impl Ports,
+    ) {
+        self.clock.waiters.record_request(now.monotonic_ms());
         let own_replica = self.context.replica();
-        for voter in voters.into_iter().filter(|&voter| voter != own_replica) {
+        for &voter in voters.iter().filter(|&&voter| voter != own_replica) {
             self.send_message(voter, NodeMessage::Clock(request.clone()), ports);
         }
     }
@@ -69,6 +85,7 @@ impl Node {
         let now = ports.now();
         let mut clock = self.context.clock.lock();
         let ClockMessage::Request(requested_at_ms) = message else {
+            self.clock.waiters.record_reply(from, message.get_request_time_ms());
             return clock.handle_replica_reply(from, message, now);
         };
         let reply = clock.create_replica_reply(requested_at_ms, now);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
     Command, DiskAttestation, LimitRefusal, PaymentKey, Position, ProtocolVersion,
@@ -42,6 +43,13 @@ pub enum NodeInput {
     Read {
         /// The query, which is dropped at the deadline.
         query: Query,
+        /// The monotonic time at which to give up.
+        deadline_us: u64,
+    },
+    /// Replies once a majority of the voters has answered a new request for their clocks.
+    CheckClock {
+        /// The reply, which is dropped after the deadline.
+        reply: oneshot::Sender<()>,
         /// The monotonic time at which to give up.
         deadline_us: u64,
     },

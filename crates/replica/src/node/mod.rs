@@ -5,6 +5,7 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
+mod clock_check;
 mod cluster;
 mod disk;
 mod dispatch;
@@ -142,16 +143,7 @@ impl Node {
             }
             NodeMessage::Forward { term, submission_id, submission } => {
                 self.fanout.record_submission(from, ports.now().monotonic_us);
-                let result = match &mut self.leader_state {
-                    Some((leadership, batcher)) if leadership.term == term => {
-                        batcher.push_submission((from, submission_id), submission, ports.now())
-                    }
-                    // The sender fails the submission when it learns of the new term or leader.
-                    _ => Ok(()),
-                };
-                if let Err(error) = result {
-                    self.send_answer(((from, submission_id), Err(error)), ports);
-                }
+                self.receive_submission(term, (from, submission_id), submission, ports);
             }
         }
     }
@@ -295,10 +287,12 @@ impl Actor for Node {
             NodeInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
-            NodeInput::Propose(leadership, command) => match &mut self.leader_state {
-                Some((current, batcher)) if *current == leadership => batcher.push_command(command),
-                _ => {}
-            },
+            NodeInput::CheckClock { reply, deadline_us } => {
+                self.receive_reader(reply, deadline_us, ports.now());
+            }
+            NodeInput::Propose(leadership, command) => {
+                self.receive_command(leadership, command, ports.now());
+            }
         }
         Ok(())
     }
@@ -320,7 +314,9 @@ impl Actor for Node {
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
+            let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
+            let due_time_us = due_time_us.min(probe_time_us);
             self.flush_consensus(ports)?;
             // Flushing can commit entries, change the role or grant reads.
             if self.consensus.get_status() == status

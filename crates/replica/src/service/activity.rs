@@ -56,8 +56,12 @@ impl<P: Ports> Service<P> {
             |boundary| end.is_some_and(|end| boundary.time_ms >= end),
             |reader| reader.open_statement(query, account.currency),
         )?;
-        let is_closed =
-            cursor.is_closed && self.has_period_ended(query.to_ms.unwrap_or(u64::MAX))?;
+        let end_ms = query.to_ms.unwrap_or(u64::MAX);
+        let is_closed = cursor.is_closed
+            && (self.has_period_ended(end_ms)? || {
+                self.check_clock().await?;
+                self.has_period_ended(end_ms)?
+            });
         Ok(StatementCursor { is_closed, ..cursor })
     }
 

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use zledger_types::{
     AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
     TransferId, get_unix_ms,
 };
 
 use super::Service;
-use crate::Ports;
 use crate::history::Side;
+use crate::{NodeInput, Ports};
 
 impl<P: Ports> Service<P> {
     /// Returns the replicated settings as far as this replica has executed, without waiting.
@@ -32,6 +33,13 @@ impl<P: Ports> Service<P> {
     /// Returns the time of a majority's clocks, confirmed or not.
     pub fn get_wall_clock_ms(&self) -> u64 {
         self.context.clock.lock().estimate_time(self.ports.now()).wall_clock_ms
+    }
+
+    /// Waits until the estimate of the time accounts for any pause of this machine before this call.
+    pub async fn check_clock(&self) -> Result<(), ServiceError> {
+        let (reply, receiver) = oneshot::channel();
+        self.ports.send(NodeInput::CheckClock { reply, deadline_us: self.get_deadline_us() });
+        receiver.await.map_err(|_| self.describe_unavailability())
     }
 
     /// Returns how long a request waits for a leader and a majority.

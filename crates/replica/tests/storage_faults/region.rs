@@ -28,6 +28,8 @@ pub const LOG_OPTIONS: LogOptions =
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
     booted_at_us: Rc<Cell<u64>>,
+    /// The time that the wall and monotonic clocks have both missed.
+    frozen_us: Rc<Cell<u64>>,
     pub uptime_offset_ms: Rc<Cell<u64>>,
     pub clock_offset_ms: Rc<Cell<i64>>,
     pub leadership: Rc<Cell<Option<Leadership>>>,
@@ -45,8 +47,9 @@ impl Ports for TestPorts {
     }
 
     fn now(&self) -> Now {
-        let unix_ms = (self.now_us.get() / 1000).saturating_add_signed(self.clock_offset_ms.get());
-        Now { monotonic_us: self.now_us.get(), unix_ms }
+        let monotonic_us = self.now_us.get() - self.frozen_us.get();
+        let unix_ms = (monotonic_us / 1000).saturating_add_signed(self.clock_offset_ms.get());
+        Now { monotonic_us, unix_ms }
     }
 
     fn get_uptime_ms(&self) -> u64 {
@@ -254,6 +257,19 @@ impl Region {
     /// Lets time pass while no replica runs.
     pub fn pause_for(&mut self, duration_ms: u64) {
         self.now_us.set(self.now_us.get() + 1000 * duration_ms);
+    }
+
+    /// Runs `work` while the machine `index` is paused with both its clocks stopped.
+    pub fn freeze_during(&mut self, index: usize, work: impl FnOnce(&mut Self)) {
+        let (replica, start_us) = (self.machines[index].replica.take(), self.now_us.get());
+        work(self);
+        let machine = &mut self.machines[index];
+        machine.ports.frozen_us.update(|it| it + self.now_us.get() - start_us);
+        machine.replica = replica;
+    }
+
+    pub fn get_true_time_ms(&self) -> u64 {
+        self.now_us.get() / 1000
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {

@@ -143,6 +143,10 @@ async fn route_payments<B: Backend>(
     settings: RegionSettings,
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
+    let later_times_ms = [settings.time_ms, TimeBounds::UNKNOWN.latest_ms];
+    if !list_instructions(&payments).all(|it| it.has_same_schedule_at(later_times_ms)) {
+        service.backend.check_clock().await?;
+    }
     let [time_ms, ledger_time_ms] =
         match list_instructions(&payments).any(Instruction::has_schedule) {
             true => read_times(&*service.backend).await?,

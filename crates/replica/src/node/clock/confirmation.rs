@@ -5,6 +5,8 @@
 //! Voters exchange their references, so only a restart of all of them loses it, which leaves the
 //! [`record`](super::record). A reference that no other region has had ends when they contradict it.
 
+use std::collections::BTreeMap;
+
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
 
 use super::record::RESTORED_SAMPLE_KEY;
@@ -132,7 +134,8 @@ impl RegionClock {
             None => median.and(readings.iter().copied().reduce(Reading::extend_to)),
         };
         // Most references, and the median, can have missed a suspension.
-        let references_ms = self.list_references(now).map(|it| it.latest_ms);
+        let later_times = self.list_voter_readings(&self.later_times, now);
+        let references_ms = self.list_references(now).chain(later_times).map(|it| it.latest_ms);
         let latest_ms = references_ms.chain(median.is_none().then_some(now.unix_ms)).max();
         range.map_or(TimeBounds::UNKNOWN, |it| TimeBounds {
             earliest_ms: it.earliest_ms,
@@ -225,10 +228,19 @@ impl RegionClock {
 
     /// Returns this replica's reference and the voters' current ones.
     fn list_references(&self, now: Now) -> impl Iterator<Item = Reading> {
+        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
+        self.list_voter_readings(&self.voter_references, now).chain(own)
+    }
+
+    /// Returns the readings of those `samples` that are current, and of a voter.
+    fn list_voter_readings(
+        &self,
+        samples: &BTreeMap<u8, Sample>,
+        now: Now,
+    ) -> impl Iterator<Item = Reading> {
         let monotonic_ms = now.monotonic_ms();
-        (self.voters.iter().filter_map(|voter| self.voter_references.get(voter)))
+        (self.voters.iter().filter_map(|voter| samples.get(voter)))
             .filter(move |sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
-            .chain(&self.reference)
             .map(move |sample| sample.get_reading(monotonic_ms))
     }
 

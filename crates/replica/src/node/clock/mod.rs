@@ -5,6 +5,8 @@
 //! regions agrees on an earlier one, or it lacks [`confirmation`]. See `journal/ledger-time.md`.
 
 mod confirmation;
+mod pause;
+mod probe;
 mod record;
 mod region_sampler;
 mod rounds;
@@ -18,6 +20,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
 
+pub(crate) use self::probe::ProbeQueue;
 pub(crate) use self::record::TimeRecordWriter;
 use self::record::{RESTORED_SAMPLE_KEY, TimeRecord};
 pub(crate) use self::region_sampler::RegionSampler;
@@ -48,6 +51,18 @@ pub enum ClockMessage {
     ReferenceReply(ReferenceReply),
     /// From protocol version 3 on, the reply of a replica that has a record, but no reference time.
     RecordReply(Box<RecordReply>),
+}
+
+impl ClockMessage {
+    /// Returns the monotonic time of the request that this message is, or answers.
+    pub(crate) fn get_request_time_ms(&self) -> u64 {
+        match self {
+            Self::Request(requested_at_ms) => *requested_at_ms,
+            Self::Reply(reply) => reply.requested_at_ms,
+            Self::ReferenceReply(message) => message.reply.requested_at_ms,
+            Self::RecordReply(message) => message.reply.requested_at_ms,
+        }
+    }
 }
 
 /// See [`ClockMessage::RecordReply`].
@@ -115,6 +130,10 @@ pub(crate) struct RegionClock {
     last_round_start: Now,
     /// The monotonic time before which a request may have preceded a suspension of the machine.
     resumed_at_ms: u64,
+    /// By voter, the last time by its monotonic clock at which both its clocks were ahead of this replica's.
+    later_times: BTreeMap<u8, Sample>,
+    /// Whether such a time has outdated a round since the last one started.
+    has_outdated_round: bool,
 }
 
 impl RegionClock {
@@ -141,6 +160,8 @@ impl RegionClock {
             own_clock: StepFilter::new(now),
             last_round_start: now,
             resumed_at_ms: 0,
+            later_times: BTreeMap::new(),
+            has_outdated_round: false,
         }
     }
 
@@ -160,15 +181,20 @@ impl RegionClock {
             self.voter_references.clear();
             self.expire_region_samples(now);
         }
-        self.last_round_start = now;
+        (self.last_round_start, self.has_outdated_round) = (now, false);
         self.rounds.start_round(self.replica, now);
         self.update_reference(now);
         ClockMessage::Request(now.monotonic_ms())
     }
 
+    /// Returns whether the next round must start at once, because the samples may be behind.
+    pub fn needs_new_round(&self, now: Now) -> bool {
+        self.has_outdated_round || self.may_have_been_suspended(now)
+    }
+
     /// Returns whether the wall clock has gained on the monotonic one since the last round. The monotonic
     /// clock does not count a suspension, so every sample may then be behind by that much.
-    pub fn may_have_been_suspended(&self, now: Now) -> bool {
+    fn may_have_been_suspended(&self, now: Now) -> bool {
         now.unix_ms > extrapolate(self.last_round_start, now) + CLOCK_TOLERANCE_MS
     }
 
@@ -229,12 +255,18 @@ impl RegionClock {
                 if !Reading::from_exact(witnessed_ms).is_ahead_of(reference) {
                     self.set_witnessed_ms(witnessed_ms.max(self.read_witnessed_ms(now)), now);
                 }
-                (reply, Some((reference, is_witnessed)))
+                self.detect_pause(from, &reply, reference, now);
+                if self.is_behind_own_clocks(reference, now) {
+                    (ClockReply { regions: Vec::new(), ..reply }, None)
+                } else {
+                    (reply, Some((reference, is_witnessed)))
+                }
             }
             ClockMessage::RecordReply(message) => {
                 let RecordReply { reply, record, prediction } = *message;
                 self.merge_record(record, now);
                 if let Some(it) = prediction {
+                    self.detect_pause(from, &reply, it, now);
                     record_sample(&mut self.predictions, from, (it, 0), reply.requested_at_ms, now);
                 }
                 (reply, None)
@@ -259,24 +291,6 @@ impl RegionClock {
             record_sample(&mut self.regions, region, (reading, age_ms), requested_at_ms, now);
         }
         self.update_reference(now);
-    }
-
-    /// Returns the monotonic time since which the `reference` of `voter` has been behind, if it is.
-    /// Its machine was then paused, or the other regions corrected it. `previous` is its last one.
-    fn track_voter_lag(
-        &mut self,
-        voter: u8,
-        previous: Option<Sample>,
-        reference: Option<Reading>,
-        now: Now,
-    ) -> Option<u64> {
-        let known_ms = self.behind_since_ms.remove(&voter);
-        let reference = reference.filter(|it| self.has_missed_time(*it, now))?;
-        let is_continued =
-            previous.is_some_and(|it| it.get_reading(now.monotonic_ms()).is_near(reference));
-        let since_ms = known_ms.filter(|_| is_continued).unwrap_or(now.monotonic_ms());
-        self.behind_since_ms.insert(voter, since_ms);
-        Some(since_ms)
     }
 
     pub fn handle_region_reply(&mut self, from: RegionId, reply: ClockReply, now: Now) {

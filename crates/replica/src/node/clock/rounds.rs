@@ -47,6 +47,24 @@ impl Rounds {
         true
     }
 
+    /// Removes the rounds before that of `requested_at_ms`, unless they predict the `reading` of
+    /// `replica`. Returns whether it removed any.
+    pub fn remove_outdated_rounds(
+        &mut self,
+        replica: u8,
+        reading: Reading,
+        requested_at_ms: u64,
+        now: Now,
+    ) -> bool {
+        let round_count = self.0.len();
+        self.0.retain(|&started_at_ms, samples| {
+            let prediction = samples.get(&replica).map(|it| it.get_reading(now.monotonic_ms()));
+            started_at_ms >= requested_at_ms
+                || prediction.is_some_and(|it| !reading.is_ahead_of(it))
+        });
+        self.0.len() < round_count
+    }
+
     /// Returns the newest round in which a majority of `voters` agrees, or else the one with the most
     /// replies.
     pub fn select_round(&self, voters: &[u8], now: Now) -> Round {

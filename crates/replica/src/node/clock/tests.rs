@@ -698,9 +698,7 @@ fn paused_time_is_bounded_by_the_latest_reference() {
     assert!(measure_latest_time_after_freeze(MAX_VOTER_AGE_MS + 1) >= 0);
 }
 
-/// A known issue. The voter still uses its last round in which a majority agreed.
 #[test]
-#[should_panic(expected = "expired deadlines settle")]
 fn voter_whose_clocks_both_stopped_settles_no_expired_deadline() {
     assert!(measure_latest_time_after_freeze(1000) >= 0, "expired deadlines settle");
 }

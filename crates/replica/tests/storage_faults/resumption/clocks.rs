@@ -5,9 +5,9 @@ use std::task::{Context, Waker};
 
 use zledger_replica::{NodeInput, Ports, decode_block};
 use zledger_types::{
-    AdminAction, Alarm, AlarmKind, CLOCK_TOLERANCE_MS, Command, Control, CredentialId, Limit,
-    LimitChange, Position, Reason, ReceiptMode, RegionId, Request, RequestResult, ServiceError,
-    Status,
+    AccountId, AdminAction, Alarm, AlarmKind, BankId, CLOCK_TOLERANCE_MS, Command, Control,
+    CredentialId, HoldParcel, Limit, LimitChange, Position, Reason, ReceiptMode, RegionId, Request,
+    RequestResult, ServiceError, StatementQuery, Status, Transfer,
 };
 
 use super::read_log;
@@ -28,7 +28,7 @@ fn create_region() -> Region {
 }
 
 fn get_true_time_ms(region: &Region) -> u64 {
-    region.machines[0].ports.now().monotonic_ms()
+    region.get_true_time_ms()
 }
 
 fn set_clock_offsets(region: &Region, offset_ms: i64) {
@@ -159,6 +159,91 @@ fn wrong_minority_moves_no_booking_time_after_a_pause() {
     let log = read_log(&region.machines[leader].disk);
     let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
     assert!(time_ms + CLOCK_TOLERANCE_MS >= sent_ms, "sent at {sent_ms}, booked at {time_ms}");
+}
+
+/// Returns a region whose leader has just resumed from a pause of 30 s, and that leader. One follower
+/// is down, so the other cannot replace it.
+fn create_region_with_resumed_leader(is_follower_restarted: bool) -> (Region, usize) {
+    let mut region = create_region();
+    let leader = region.wait_for_leader();
+    region.kill((leader + 1) % 3);
+    region.run_for(6500);
+    region.freeze_during(leader, |region| {
+        if is_follower_restarted {
+            region.start((leader + 2) % 3);
+        }
+        region.run_for(30_000);
+    });
+    (region, leader)
+}
+
+#[test]
+fn leader_whose_clocks_both_stopped_settles_no_expired_transfer() {
+    for (is_follower_restarted, delay_ms) in [(false, 0), (false, 2000), (true, 0), (true, 7000)] {
+        let (mut region, leader) = create_region_with_resumed_leader(is_follower_restarted);
+        region.run_for(delay_ms);
+        assert_undecided(&mut region, -5000);
+        assert_eq!(submit_transfer(&mut region, Some(STEP_MS)).unwrap().0, Status::Settled);
+        region.machines[leader].ports.clock_offset_ms.set(30_000);
+        region.run_for(3000);
+        // Without the follower's reference, the correction is a step that no region confirms.
+        if is_follower_restarted {
+            assert_undecided(&mut region, -5000);
+        } else {
+            assert_deadlines_decided(&mut region);
+        }
+    }
+}
+
+#[test]
+fn leader_whose_clocks_both_stopped_credits_no_expired_hold() {
+    let (mut region, leader) = create_region_with_resumed_leader(false);
+    let (ports, now_ms) = (region.machines[leader].ports.clone(), get_true_time_ms(&region));
+    for (first_sequence, deadline_ms) in [(0, Some(now_ms - 5000)), (1, None)] {
+        let Request::Transfer(transfer) = build_transfer(first_sequence, get_account(0, 2)) else {
+            panic!("the request is no transfer");
+        };
+        let debit_account = AccountId::new(RegionId(1), BankId(2), 1).unwrap();
+        let transfers = vec![Transfer { debit_account, deadline_ms, ..transfer }];
+        let first_sequence = first_sequence as u64;
+        let parcel = HoldParcel { first_sequence, transfers, ..HoldParcel::default() };
+        let command = Command::DeliverHolds(RegionId(1), parcel);
+        ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+    }
+    // Returns the sequence number of each ordered parcel, and whether its block is after the deadline.
+    let list_deliveries = |region: &Region| {
+        let mut deliveries = Vec::new();
+        for entry in read_log(&region.machines[leader].disk) {
+            let block = decode_block(&entry).unwrap();
+            for command in block.commands {
+                if let Command::DeliverHolds(_, parcel) = command {
+                    deliveries.push((parcel.first_sequence, block.time_ms > now_ms - 5000));
+                }
+            }
+        }
+        deliveries
+    };
+    region.run_for(3000);
+    assert_eq!(list_deliveries(&region), []);
+    ports.clock_offset_ms.set(30_000);
+    region.run_for(3000);
+    assert_eq!(list_deliveries(&region), [(0, true), (1, true)]);
+}
+
+#[test]
+fn follower_whose_clocks_both_stopped_reports_no_closed_statement_as_open() {
+    let mut region = create_region();
+    let follower = (region.wait_for_leader() + 1) % 3;
+    region.run_for(200);
+    region.freeze_during(follower, |region| region.run_for(14_000));
+    let to_ms = Some(get_true_time_ms(&region) - 3000);
+    let query =
+        StatementQuery { account: get_account(0, 2), from_ms: None, to_ms, direction: None };
+    let service = region.get_service(follower);
+    let result = region.run_to_completion(service.open_statement(query));
+    assert!(!matches!(result, Ok(it) if !it.is_closed), "the statement is open");
+    region.run_for(100);
+    assert!(region.run_to_completion(service.open_statement(query)).unwrap().is_closed);
 }
 
 #[test]
