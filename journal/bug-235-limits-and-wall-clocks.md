@@ -21,6 +21,11 @@ limit that ledger time has passed stays ended. The tests are `catch_up_after_a_r
 **Cost.** No drain limit can be set while no majority of the clocks agrees. While ledger time stands still, only the leader
 enforces rates, so a new leader allows one more burst. A third test had shown followers that caught up with such a period to refuse a bank.
 
-**Open.** While the clocks are behind ledger time, a drain limit lasts until they pass its end. Refusing it then was tried and
-undone: an operator could not pause a drain between a correction of the clocks and the reset.
-`drain_limit_ends_while_the_clocks_are_behind_ledger_time` is expected to fail.
+**Last fix.** While the clocks were behind ledger time, a drain limit lasted until they passed its end. Refusing it then was tried and
+undone: an operator could not pause a drain between a correction of the clocks and the reset. Now each replica measures the duration by
+its monotonic clock, and omits an ended limit from its view (`drain_expiry.rs`). `drain_limit_ends_while_the_clocks_are_behind_ledger_time`
+was expected to fail before.
+
+**Open.** A replica that restarts in that state measures the duration again, and as the leader applies the limit that long. A command that
+records the end would prevent that, but changes the chain's format, and was not tried.
+`restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time` is expected to fail.

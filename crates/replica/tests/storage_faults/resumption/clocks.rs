@@ -305,20 +305,45 @@ fn bank_limit_holds_after_leader_changes() {
     assert!(accepted_count <= allowed_count, "accepted {accepted_count} of {allowed_count}");
 }
 
-/// A known issue. The limit's end is a ledger time.
+fn pause_drain(region: &mut Region, command_number: u8) {
+    let leader = region.wait_for_leader();
+    let action =
+        AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 5000 };
+    region.submit(leader, build_command(command_number, action)).unwrap();
+}
+
+fn count_limiting_replicas(region: &Region) -> usize {
+    region.list_indexes().filter(|&it| region.get_status(it).links[0].drain_limit.is_some()).count()
+}
+
 #[test]
-#[should_panic(expected = "the drain limit has not ended")]
 fn drain_limit_ends_while_the_clocks_are_behind_ledger_time() {
     let mut region = create_region();
     set_clock_offsets(&region, -STEP_MS);
     region.run_for(5000);
-    let leader = region.wait_for_leader();
-    let action =
-        AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 5000 };
-    region.submit(leader, build_command(99, action)).unwrap();
+    // Both limits have the same end in ledger time.
+    for command_number in [98, 99] {
+        pause_drain(&mut region, command_number);
+        region.run_for(4500);
+        assert_eq!(count_limiting_replicas(&region), 3);
+        region.run_for(2000);
+        assert_eq!(count_limiting_replicas(&region), 0, "the drain limit has not ended");
+    }
+}
+
+/// A known issue. The time since the command is only in memory.
+#[test]
+#[should_panic(expected = "the drain limit applies again")]
+fn restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time() {
+    let mut region = create_region();
+    set_clock_offsets(&region, -STEP_MS);
+    region.run_for(5000);
+    pause_drain(&mut region, 99);
     region.run_for(10_000);
-    let links = region.get_status(leader).links;
-    assert!(links[0].drain_limit.is_none(), "the drain limit has not ended");
+    let follower = (region.wait_for_leader() + 1) % 3;
+    region.start(follower);
+    region.wait_until("the follower is ready", |region| region.is_ready(follower));
+    assert_eq!(count_limiting_replicas(&region), 0, "the drain limit applies again");
 }
 
 #[test]
