@@ -85,6 +85,8 @@ pub(super) struct RoundTime {
     pub undecidable_deadlines_ms: Range<u64>,
     /// Whether ledger time stands still, because no majority of the clocks agrees.
     pub is_paused: bool,
+    /// Whether `time_ms` may be in the past, so that no block starts the epoch of a time reset.
+    pub is_behind: bool,
 }
 
 impl RoundTime {
@@ -376,17 +378,19 @@ impl Batcher {
     }
 
     /// Only the destination judges the deadline of a cross-region transfer. A drain limit's end counts
-    /// from its block's time, so it could have passed already while that time is paused.
+    /// from its block's time, so it could have passed already while that time is paused. A time reset
+    /// would be acknowledged without effect while that time is behind.
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
         requests.iter().any(|request| match request {
             Request::Transfer(it) => {
                 time.is_undecidable(it) && it.credit_account.region() == self.region
             }
-            Request::Administer(it) => {
-                time.is_paused
-                    && matches!(it.action, AdminAction::LimitDrain { duration_ms: 1.., .. })
-            }
+            Request::Administer(it) => match it.action {
+                AdminAction::LimitDrain { duration_ms: 1.., .. } => time.is_paused,
+                AdminAction::ResetTime => time.is_behind,
+                _ => false,
+            },
             _ => false,
         })
     }

@@ -139,6 +139,7 @@ impl Node {
         can_order.then(|| RoundTime {
             time_ms: time.pack(),
             is_paused,
+            is_behind,
             undecidable_deadlines_ms: find_undecidable_deadlines(
                 &status,
                 time.max(executed).unix_ms,

@@ -207,6 +207,22 @@ async fn clocks_that_are_behind_do_not_revive_a_drain_pause() {
     assert_eq!(cluster.wait_until_final(&request).await, (OutcomeStatus::Settled, None));
 }
 
+#[tokio::test]
+async fn reset_is_refused_while_the_other_regions_are_ahead() {
+    let cluster = SteppedCluster::start(&REGIONS, 1).await;
+    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, STEP_SECONDS));
+    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].time > Timestamp::now() + HOUR).await;
+    cluster.set_region_offset("sg", 0);
+    cluster.wait_for_region_clocks("sg", |it| is_near(it.region_skew_ms, -STEP_MS)).await;
+    let output = cluster.run_failing("admin time reset --region sg --timeout 3").await;
+    assert!(output.contains("behind the other regions'"), "{output}");
+
+    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
+    cluster.wait_for_region_clocks("sg", |it| is_near(it.region_skew_ms, 0)).await;
+    cluster.run_text("admin time reset --region sg").await;
+    cluster.check_time("sg:1:1", "sg:1:2").await;
+}
+
 /// Returns the closed camt.053 of one period before and after a reset. The ledger has one region, so
 /// nothing contradicts the clock with which it restarts.
 async fn fetch_statements_around_reset() -> [String; 2] {

@@ -169,6 +169,7 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
         time_ms: 0,
         undecidable_deadlines_ms: 10..20,
         is_paused: true,
+        is_behind: true,
     }));
     batcher.push_command(deferred[2].clone());
     assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);

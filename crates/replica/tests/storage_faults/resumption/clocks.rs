@@ -512,6 +512,23 @@ fn time_reset_ends_the_contradiction_by_the_last_block() {
 }
 
 #[test]
+fn time_reset_that_would_have_no_effect_is_refused() {
+    let mut region = create_region();
+    reboot_region(&mut region, 10 * STEP_MS);
+    region.machines[0].ports.clock_offset_ms.set(0);
+    region.machines[1].ports.clock_offset_ms.set(-STEP_MS);
+    region.run_for(10_000);
+    let leader = region.wait_for_leader();
+    let result = region.submit(leader, build_command(2, AdminAction::ResetTime));
+    assert!(format!("{result:?}").contains("A time reset is also refused"), "{result:?}");
+    set_clock_offsets(&region, 0);
+    region.run_for(2000);
+    region.submit(leader, build_command(2, AdminAction::ResetTime)).unwrap();
+    region.run_for(2000);
+    assert_eq!(region.get_status(leader).clock.ledger_lead_ms, 0);
+}
+
+#[test]
 fn region_whose_channels_are_stopped_confirms_a_correction_of_its_clocks() {
     let mut region = create_region();
     stop_channels(&mut region);
