@@ -41,6 +41,11 @@ pub trait Ports {
         self.now().monotonic_ms()
     }
 
+    /// Returns a number that identifies this boot of the machine, or 0 if there is none.
+    fn get_boot_id(&self) -> u32 {
+        0
+    }
+
     /// Queues `effect` without blocking. Effects for one actor arrive in the order sent. One that
     /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);

@@ -80,7 +80,7 @@ impl<P: Ports> Replica<P> {
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
         let mut clock =
             RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
-        clock.load_record(&*disk, &ports);
+        clock.load_record(&*disk, &ports, config.marker.is_some());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
             executed_time_ms: ledger.time_ms().into(),

@@ -64,6 +64,12 @@ impl MarkerFile {
         Ok((Self { file, boot_id, inode }, marker.map(<[u8]>::to_vec)))
     }
 
+    /// Returns the first 32 bits of the boot id, which is a random UUID, or 0 if it is none.
+    pub fn get_short_boot_id(&self) -> u32 {
+        let digits = self.boot_id.get(..8).and_then(|it| str::from_utf8(it).ok());
+        digits.and_then(|it| u32::from_str_radix(it, 16).ok()).unwrap_or(0)
+    }
+
     pub fn store(&self, marker: &[u8]) -> io::Result<()> {
         let length = u8::try_from(marker.len()).map_err(io::Error::other)?;
         // A pause of the process between the two steps would make the file look like a copy.

@@ -122,7 +122,12 @@ impl Ports for ServerPorts {
     }
 
     fn get_uptime_ms(&self) -> u64 {
-        Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default().as_millis() as u64
+        // Unlike `ClockId::Monotonic`, this one counts a suspension.
+        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().as_millis() as u64
+    }
+
+    fn get_boot_id(&self) -> u32 {
+        self.0.marker.get_short_boot_id()
     }
 
     fn send(&self, effect: impl Into<Effect>) {

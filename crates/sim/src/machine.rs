@@ -200,6 +200,7 @@ impl World {
         machine.disk.crash(seed);
         machine.ports.0.marker.take();
         machine.booted_at_us = self.now_us;
+        machine.ports.0.reboot_count.update(|it| it + 1);
         machine.trust = machine.trust.min(Trust::Unverified);
     }
 

@@ -44,6 +44,7 @@ impl Thread {
 pub(crate) struct Environment {
     pub now: Cell<Now>,
     pub uptime_ms: Cell<u64>,
+    pub reboot_count: Cell<u32>,
     /// The effects of the current step.
     pub effects: RefCell<Vec<Effect>>,
     pub marker: RefCell<Option<Vec<u8>>>,
@@ -59,6 +60,10 @@ impl Ports for VirtualPorts {
 
     fn get_uptime_ms(&self) -> u64 {
         self.0.uptime_ms.get()
+    }
+
+    fn get_boot_id(&self) -> u32 {
+        self.0.reboot_count.get() + 1
     }
 
     fn send(&self, effect: impl Into<Effect>) {

@@ -262,6 +262,8 @@ async fn isolated_wrong_majority_does_not_spread_and_is_reset() {
     cluster.controller.cut(None, false).await.unwrap();
     cluster.controller.kill(&replica).await.unwrap();
     cluster.set_clock_offset(&replica, STEP_SECONDS);
+    // Only after a reboot does the uptime not contradict the clock.
+    cluster.remove_marker(&replica);
     cluster.restart_replicas(std::slice::from_ref(&replica)).await;
     let held = build_transfer_with_deadline("sg:1:1", "fra:1:1", HOUR);
     assert_outcome(&cluster.send_transfer(&held).await, OutcomeStatus::Held, None);

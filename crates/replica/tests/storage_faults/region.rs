@@ -56,6 +56,11 @@ impl Ports for TestPorts {
         (self.now_us.get() - self.booted_at_us.get()) / 1000 + self.uptime_offset_ms.get()
     }
 
+    fn get_boot_id(&self) -> u32 {
+        // Another uptime offset stands for another machine.
+        (1 + self.booted_at_us.get() / 1000 + self.uptime_offset_ms.get()) as u32
+    }
+
     fn send(&self, effect: impl Into<Effect>) {
         let effect = effect.into();
         if let Effect::Gateway(GatewayInput::Leadership(leadership)) = effect {

@@ -111,6 +111,8 @@ pub(crate) struct RegionClock {
     is_witnessed: bool,
     /// The previous process's record until it is used.
     loaded_record: Option<TimeRecord>,
+    /// Whether that record is from this boot of the machine, so that its prediction is no mere lower bound.
+    is_prediction_exact: bool,
     /// The newest of this replica's records and the relayed ones.
     newest_record: Option<TimeRecord>,
     has_compared_record: bool,
@@ -148,6 +150,7 @@ impl RegionClock {
             reference: None,
             is_witnessed: false,
             loaded_record: None,
+            is_prediction_exact: false,
             newest_record: None,
             has_compared_record: false,
             witnessed_time: None,

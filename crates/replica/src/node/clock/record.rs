@@ -61,16 +61,18 @@ impl TimeRecord {
         (self.is_contradiction() && !is_set_back).then(|| self.time.advance(elapsed_ms))
     }
 
-    fn load(disk: &dyn Disk) -> Option<Self> {
+    /// Returns the record and the boot id. That shares a field with `is_witnessed`.
+    fn load(disk: &dyn Disk) -> Option<(Self, u32)> {
         let bytes = load_hint(disk, FILE_NAME)?;
         let fields: [[u8; 8]; 7] = bytes.as_chunks().0.try_into().ok()?;
         let [earliest_ms, latest_ms, median_ms, uptime_ms, flag, witnessed_ms, height] =
             fields.map(u64::from_le_bytes);
         let time = Reading { earliest_ms, latest_ms };
-        Some(Self { time, median_ms, uptime_ms, is_witnessed: flag != 0, witnessed_ms, height })
+        let (is_witnessed, boot_id) = (flag & 1 != 0, (flag >> 32) as u32);
+        Some((Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height }, boot_id))
     }
 
-    fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+    fn store(&self, disk: &dyn Disk, boot_id: u32) -> io::Result<()> {
         let Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height } = *self;
         let Reading { earliest_ms, latest_ms } = time;
         let fields = [
@@ -78,7 +80,7 @@ impl TimeRecord {
             latest_ms,
             median_ms,
             uptime_ms,
-            is_witnessed.into(),
+            u64::from(boot_id) << 32 | u64::from(is_witnessed),
             witnessed_ms,
             height,
         ];
@@ -87,9 +89,14 @@ impl TimeRecord {
 }
 
 impl RegionClock {
-    /// Reads the record of the previous process, if there is one.
-    pub fn load_record(&mut self, disk: &dyn Disk, ports: &impl Ports) {
-        if let Some(record) = TimeRecord::load(disk) {
+    /// Reads the record of the previous process, if there is one. `has_marker` is whether the rejoin
+    /// marker has survived, without which the machine counts as rebooted.
+    pub fn load_record(&mut self, disk: &dyn Disk, ports: &impl Ports, has_marker: bool) {
+        if let Some((record, boot_id)) = TimeRecord::load(disk) {
+            self.is_prediction_exact = has_marker
+                && boot_id != 0
+                && boot_id == ports.get_boot_id()
+                && record.time.is_precise();
             self.restore_record(record, ports.get_uptime_ms(), ports.now());
         }
     }
@@ -148,7 +155,8 @@ impl RegionClock {
             .max(newest.map_or(0, |it| it.time.earliest_ms));
         let later = Reading { earliest_ms: passed_ms, latest_ms: TimeBounds::UNKNOWN.latest_ms };
         let contradiction = (newest.and_then(|it| it.advance_contradiction(median)))
-            .or(later.is_ahead_of(median).then_some(later));
+            .or(later.is_ahead_of(median).then_some(later))
+            .or_else(|| self.find_exact_prediction(now).filter(|it| median.is_ahead_of(*it)));
         if let Some(time) = contradiction {
             let sample = Sample::new(time, EXPIRED_AGE_MS, 0, now.monotonic_ms());
             self.regions.entry(RESTORED_SAMPLE_KEY).or_insert(sample);
@@ -175,6 +183,14 @@ impl RegionClock {
             self.voters.iter().filter_map(|&voter| self.read_prediction(voter, now)).collect();
         let median = find_median(&mut readings, self.get_majority())?;
         has_agreement(&readings, self.get_majority()).then_some(median.earliest_ms)
+    }
+
+    /// Returns the time by the uptime of this machine, if it has not rebooted and a majority predicts
+    /// that time. A region with no other one to ask would accept later clocks after 60 s in any case.
+    fn find_exact_prediction(&self, now: Now) -> Option<Reading> {
+        let own = self.read_prediction(self.replica, now)?;
+        let agreed = Reading::from_exact(self.find_agreed_prediction_ms(now)?);
+        (self.is_prediction_exact && self.peer_count > 0 && own.is_near(agreed)).then_some(own)
     }
 
     /// Returns `None` while the clocks disagree, or nothing confirms or contradicts them.
@@ -232,7 +248,7 @@ impl TimeRecordWriter {
         {
             self.next_poll_ms = now.monotonic_ms() + STORE_INTERVAL_MS;
             // A write that lacks space or a file descriptor is repeated.
-            self.stored = record.store(disk).is_ok().then_some(record);
+            self.stored = record.store(disk, ports.get_boot_id()).is_ok().then_some(record);
         }
     }
 }

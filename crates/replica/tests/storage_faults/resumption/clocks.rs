@@ -472,6 +472,41 @@ fn clocks_behind_the_time_that_the_uptimes_predict_decide_no_deadline() {
 }
 
 #[test]
+fn clocks_ahead_of_the_time_that_the_uptimes_predict_decide_no_deadline() {
+    let mut region = create_region();
+    region.kill_all();
+    region.run_for(20_000);
+    set_clock_offsets(&region, STEP_MS);
+    for _ in 0..2 {
+        region.start_all();
+        region.run_for(RESUMPTION_MS);
+        assert_undecided(&mut region, STEP_MS / 2);
+        let (sent_ms, (_, position)) =
+            (get_true_time_ms(&region), submit_transfer(&mut region, None).unwrap());
+        let log = read_log(&region.machines[find_leader(&region).unwrap()].disk);
+        let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
+        assert!(
+            time_ms.abs_diff(sent_ms) <= CLOCK_TOLERANCE_MS,
+            "sent at {sent_ms}, booked at {time_ms}"
+        );
+        region.kill_all();
+    }
+    set_clock_offsets(&region, 0);
+    region.start_all();
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
+fn reboot_after_which_the_uptimes_pass_the_recorded_ones_delays_no_deadline() {
+    let mut region = create_region();
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    region.run_for(3 * STEP_MS as u64);
+    region.start_all();
+    region.run_for(RESUMPTION_MS);
+    assert_deadlines_decided(&mut region);
+}
+
+#[test]
 fn replicas_on_other_machines_with_longer_uptimes_delay_no_deadline() {
     for uptimes_ms in [[3_600_000, 0, 0], [3_600_000, 7_200_000, 10_800_000]] {
         let mut region = create_region();
