@@ -15,9 +15,18 @@ entry from after a restore. The test is
 **What failed.** The first attempt applied to any log with fewer restores than the reported entry. A host that a second
 restore gave up can have more, and its return then blocked the elections of the serving replicas.
 
-**Still open.** The hosts elect a leader if their logs have an earlier restore, or if no restored voter answers first.
+**Second fix.** An independent test of the first rebooted one more of those hosts. The rule did not apply to that
+unverified candidate, and the proven ones elected it, so a balance was paid twice. It now exempts only an attested
+member. A voter applies it too, because a candidate can win before a restored voter answers. The same test suspected,
+and a group test showed, that the hosts elected a leader once the restored voters stopped or restarted. A member now
+keeps the report until it knows a leader or restarts. The tests are
+`proven_majority_of_a_lost_configuration_elects_no_rebooted_member` and
+`proven_majority_of_a_lost_configuration_elects_no_leader_while_the_restored_voters_restart`.
+
+**Still open.** The hosts elect a leader if their logs have an earlier restore, or if no restored voter has answered
+since they started.
 In a partition no fix is possible, because their inputs are those of an ordinary majority.
 `proven_majority_of_a_lost_configuration_elects_no_leader_in_a_partition` is expected to fail.
 
-**Cost.** If an operator abandons a restore that has served, and resumes from the old disks, a running restored host
-blocks later elections until it is stopped or quarantined.
+**Cost.** If an operator abandons a restore that has served, and resumes from the old disks, a restored host that has
+answered blocks their election until it is stopped and the others are restarted or attested.

@@ -90,31 +90,31 @@ impl<L: LogSource> Consensus<L> {
         reported.is_some_and(|it| self.get_position(it.position.index) != it.position)
     }
 
-    /// Returns whether this member's log was never restored, and a running member has committed an
-    /// entry after a restore. In one history such a log wins no election, but a lost configuration may
-    /// still have a proven quorum. Terms do not show which of two restored logs was given up, and
-    /// after a power cut, attestations choose the side.
+    /// Returns whether this member's log was never restored, and a member has reported a committed
+    /// entry after a restore, even if it has stopped since. In one history such a log wins no
+    /// election, but a lost configuration may still have a proven quorum. Terms do not show which of
+    /// two restored logs was given up, and after a power cut, attestations choose the side.
     pub(super) fn is_given_up(&self) -> bool {
         let last = self.get_position(self.raft.raft_log.last_index());
-        self.rejoin.has_lasting_proof()
+        let is_attested = self.rejoin.is_proven() && !self.rejoin.has_lasting_proof();
+        let mut reports = self.election.reported_commits.0.values();
+        !is_attested
             && last.term < TERMS_PER_RESTORE
-            && (self.election.reported_commits.0.keys())
-                .filter(|&&member| self.get_reachable_trust(member).is_some())
-                .filter_map(|&member| self.find_reported_commit(member))
-                .any(|it| it.position.term >= TERMS_PER_RESTORE)
+            && reports.any(|it| it.position.term >= TERMS_PER_RESTORE)
     }
 
     fn is_forked(&self, member: u8) -> bool {
         self.find_reported_commit(member).is_some_and(|it| it.is_forked)
     }
 
-    /// Returns the wait of a member without a leader that hears from forked ones.
+    /// Returns the wait of a member without a leader that hears from forked ones, or is given up.
     pub(super) fn get_fork_wait(&self) -> Option<RejoinWait> {
         if self.get_leader().is_some() {
             return None;
         }
+        let is_relevant = |member| self.is_given_up() || self.get_reachable_trust(member).is_some();
         let members: MemberMask = (self.election.reported_commits.0.keys().copied())
-            .filter(|&it| self.is_forked(it) && self.get_reachable_trust(it).is_some())
+            .filter(|&it| self.is_forked(it) && is_relevant(it))
             .collect();
         (members.count_members() > 0).then_some(RejoinWait::Fork(members))
     }

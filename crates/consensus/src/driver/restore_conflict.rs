@@ -44,7 +44,10 @@ impl<L: LogSource> Consensus<L> {
         if last == own_last || is_restored_between(last.term, own_last.term) {
             self.handle_log_end(candidate, last, last.term);
         }
-        is_candidate_restored || (self.has_conflicting_peer() && last.term <= own_last.term)
+        is_candidate_restored
+            || (self.has_conflicting_peer() && last.term <= own_last.term)
+            // The candidate may win before any restored voter has answered it.
+            || (last.term < TERMS_PER_RESTORE && self.is_given_up())
     }
 
     /// Answers a vote request or an announcement if its `term` may be that of a restored member. A

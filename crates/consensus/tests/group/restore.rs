@@ -472,16 +472,20 @@ fn member_that_has_replaced_the_end_of_its_backup_counts_in_the_next_election() 
     }
 }
 
-/// Replaces member 1 by 3, and restores 1 and 2 to before that. Members 0 and 3 then return with
-/// their markers, and reach only `reachable_members`.
-fn assert_no_leader_of_lost_configuration(reachable_members: &[u8], seed: u64) {
+/// Replaces member 1 by `added_count` members, and restores 1 and 2 to before that. Also returns the
+/// other members, which are down and have their markers.
+fn restore_before_replacement(added_count: u8, seed: u64) -> (Cluster, Vec<u8>) {
     let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
     let mut backup = cluster.get_disk(0).clone();
-    let given_up_members = [0, cluster.add_member()];
-    cluster.commit_members(&[0, 1, 2], &[3]);
-    cluster.assert_convergence();
-    cluster.commit_members(&[0, 1, 2, 3], &[]);
-    cluster.commit_members(&[0, 2, 3], &[]);
+    let mut given_up_members = vec![0];
+    for _ in 0..added_count {
+        let (voters, added) = (cluster.list_members(), cluster.add_member());
+        cluster.commit_members(&voters, &[added]);
+        cluster.assert_convergence();
+        cluster.commit_members(&cluster.list_members(), &[]);
+        given_up_members.push(added);
+    }
+    cluster.commit_members(&[&given_up_members[..], &[2]].concat(), &[]);
     cluster.cut_power(&[1]);
     cluster.assert_convergence();
     cluster.crash_members(&given_up_members);
@@ -498,18 +502,77 @@ fn assert_no_leader_of_lost_configuration(reachable_members: &[u8], seed: u64) {
         cluster.get_process(member).consensus.attest_disk();
     }
     (0..2).for_each(|_| cluster.assert_convergence());
-    cluster.partition(&given_up_members);
-    let is_reachable = |member: &u8| reachable_members.contains(member);
-    cluster.cut_links.retain(|link| !is_reachable(&link.0) && !is_reachable(&link.1));
-    given_up_members.into_iter().for_each(|it| cluster.get_member(it).is_unchecked = true);
-    cluster.start_members(&given_up_members);
+    given_up_members.iter().for_each(|&it| cluster.get_member(it).is_unchecked = true);
+    (cluster, given_up_members)
+}
+
+/// Lets member 1 lead, which `given_up_members` refuse as removed. Its entries would quarantine them.
+fn disconnect_restored_leader(cluster: &mut Cluster, given_up_members: &[u8]) {
+    cluster.cut_links.extend(given_up_members.iter().flat_map(|&it| [(it, 1), (1, it)]));
+    while cluster.find_leader() != Some(1) {
+        cluster.crash_members(&[2]);
+        cluster.start_members(&[2]);
+        cluster.assert_convergence();
+    }
+}
+
+fn assert_no_leader_among(cluster: &mut Cluster, given_up_members: &[u8]) {
     for _ in 0..10 * cluster.options.election_ticks {
         cluster.run_ticks(1);
         let has_leader = given_up_members.iter().any(|&it| cluster.get_status(it).is_leader);
-        assert!(!has_leader, "a member that a restore gave up leads, with seed {seed}");
+        assert!(!has_leader, "a member that a restore gave up leads, with {:?}", cluster.options);
     }
+}
+
+/// Members 0 and 3 return with their markers, and reach only `reachable_members`.
+fn assert_no_leader_of_lost_configuration(reachable_members: &[u8], seed: u64) {
+    let (mut cluster, given_up_members) = restore_before_replacement(1, seed);
+    cluster.partition(&given_up_members);
+    let is_reachable = |member: &u8| reachable_members.contains(member);
+    cluster.cut_links.retain(|link| !is_reachable(&link.0) && !is_reachable(&link.1));
+    cluster.start_members(&given_up_members);
+    assert_no_leader_among(&mut cluster, &given_up_members);
     cluster.crash_members(&given_up_members);
     cluster.assert_convergence();
+}
+
+#[test]
+fn proven_majority_of_a_lost_configuration_elects_no_leader_while_the_restored_voters_restart() {
+    for seed in 0..10 {
+        let (mut cluster, given_up_members) = restore_before_replacement(3, seed);
+        disconnect_restored_leader(&mut cluster, &given_up_members);
+        cluster.start_members(&given_up_members[..2]);
+        assert_no_leader_among(&mut cluster, &given_up_members[..2]);
+        cluster.crash_members(&[1, 2]);
+        cluster.start_members(&given_up_members);
+        assert_no_leader_among(&mut cluster, &given_up_members);
+        let wait = cluster.get_status(0).rejoin_wait;
+        assert!(matches!(wait, Some(RejoinWait::Fork(_))), "{wait:?}");
+        cluster.crash_members(&given_up_members);
+        cluster.start_members(&[1, 2]);
+        cluster.assert_convergence();
+    }
+}
+
+/// Member 0 has rebooted. Either only it, or only the proven majority, reaches the restored voters.
+#[test]
+fn proven_majority_of_a_lost_configuration_elects_no_rebooted_member() {
+    for seed in 0..20 {
+        let (mut cluster, given_up_members) = restore_before_replacement(3, seed);
+        cluster.cut_power(&[0]);
+        let (rebooted, proven) = given_up_members.split_at(1);
+        let (first, second) = if seed % 2 == 0 { (rebooted, proven) } else { (proven, rebooted) };
+        disconnect_restored_leader(&mut cluster, &given_up_members);
+        cluster.cut_links.extend(second.iter().flat_map(|&it| [(it, 2), (2, it)]));
+        cluster.start_members(first);
+        assert_no_leader_among(&mut cluster, first);
+        cluster.start_members(second);
+        // Proven members that reach no restored voter can still elect one of themselves.
+        assert_no_leader_among(
+            &mut cluster,
+            if seed % 2 == 0 { rebooted } else { &given_up_members },
+        );
+    }
 }
 
 #[test]
