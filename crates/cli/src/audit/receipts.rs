@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::json;
@@ -15,7 +15,7 @@ use zledger_audit::{
     SavedReply, parse_document,
 };
 use zledger_iso20022::SavedReport;
-use zledger_types::{Genesis, ReceiptError};
+use zledger_types::{Genesis, ReceiptError, SignatureError};
 
 use super::{
     ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
@@ -28,6 +28,9 @@ const BATCH_RESULT_COUNT: usize = 16_384;
 /// Offline, a valid signature with a new key cannot be told from a forged one.
 const MEMBER_SETS_HINT: &str = "If the region's replicas or keys have changed, pass the output of \
     `zledger admin members REGION --json` with --member-sets, or pass --cluster";
+/// The same holds online for a key whose member set a restore has lost.
+const LOST_KEY_HINT: &str = "Either such a reply is forged, or a restore has lost the member set of \
+    its key. If that set was saved, pass it with --member-sets";
 const RETIRED_KEY_HINT: &str = "If the region has issued it, then it has lost the receipt's block; \
     pass --cluster for the evidence";
 
@@ -218,6 +221,21 @@ impl Batch<'_, '_> {
         Ok(())
     }
 
+    /// Returns the region's name if `error` is about a signature that no key in the cluster's member
+    /// sets verifies.
+    fn find_region_of_unknown_key(&self, error: &anyhow::Error) -> Option<&str> {
+        use SignatureError::{Invalid, UnknownReplica};
+
+        self.chain.as_ref()?;
+        let AuditError::Receipt(ReceiptError::Signature(
+            Invalid { region, .. } | UnknownReplica { region, .. },
+        )) = get_root_cause(error.downcast_ref()?)
+        else {
+            return None;
+        };
+        Some(self.genesis.regions().get(region.index())?.name.as_str())
+    }
+
     async fn flush(&mut self, json: bool, output: &mut impl Write) -> Result<()> {
         let receipts = self.verifier.take_new_receipts();
         if let Some(chain) = &mut self.chain {
@@ -275,11 +293,19 @@ async fn verify_file(
     let first_byte =
         skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
     batch.summary.is_status_report = first_byte == b'<';
+    let mut unknown_key_count = 0_u64;
     for number in 1_u64.. {
-        let has_more = match batch.summary.is_status_report {
+        let mut has_more = match batch.summary.is_status_report {
             true => batch.add_status_report(&mut input).await.map(|()| false),
             false => batch.add_reply(&mut input).await,
         };
+        if let Err(error) = &has_more
+            && let Some(region) = batch.find_region_of_unknown_key(error)
+        {
+            eprintln!("not verified: reply {number}: no known key of {region} has signed it");
+            unknown_key_count += 1;
+            has_more = Ok(!batch.summary.is_status_report);
+        }
         // The receipts before an invalid reply can have a finding.
         if !matches!(has_more, Ok(true)) || batch.events.len() >= BATCH_RESULT_COUNT {
             batch.flush(arguments.json, output).await?;
@@ -288,5 +314,10 @@ async fn verify_file(
             break;
         }
     }
+    ensure!(
+        unknown_key_count == 0,
+        "replies in {name} whose signature no known key verifies: {unknown_key_count}. \
+        {LOST_KEY_HINT}"
+    );
     Ok(batch.summary)
 }

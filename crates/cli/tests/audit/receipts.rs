@@ -376,6 +376,26 @@ fn saved_member_sets_of_both_sides_of_a_fork_prove_it_and_identify_the_lost_rece
     assert!(run.stdout.contains("fra:1:1") && !run.stdout.contains("sg:1:1"), "{run:?}");
 }
 
+/// No region and no file has the lost set, so its signature cannot be told from a forged one.
+#[test]
+fn receipt_by_an_unknown_key_fails_the_check_and_hides_no_later_finding() {
+    let mut lost = execute_rounds(8);
+    lost[0].rotate_keys(2);
+    let servers = Servers::start(lost);
+    save_reply(&servers, "sg", 3);
+    servers.serve_chains(&execute_rounds(8));
+    save_reply(&servers, "sg", 6);
+    let run = verify_receipts(&servers, "");
+    run.expect_error("not verified: reply 1: no known key of sg");
+    let id = create_id(6, 0).to_string();
+    assert!(run.stdout.lines().count() == 1 && run.stdout.contains(&id), "{run:?}");
+
+    servers.serve_chains(&execute_rounds(5));
+    let run = verify_receipts(&servers, "");
+    run.expect_findings(&["sg"], "rollback", &id);
+    assert!(run.stderr.contains("not verified: reply 1"), "{run:?}");
+}
+
 #[test]
 fn lost_receipt_of_one_region_does_not_stop_the_check_of_the_others() {
     for retires_key in [false, true] {

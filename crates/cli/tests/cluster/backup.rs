@@ -2,6 +2,7 @@
 
 mod accepted_rollback;
 mod members;
+mod receipts;
 mod surviving_disks;
 
 use std::fs;
