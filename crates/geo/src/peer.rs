@@ -20,7 +20,7 @@ use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status}
 use crate::output::Outputs;
 use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
-use crate::throttle::DrainThrottle;
+use crate::throttle::{DrainIdleTimes, DrainThrottle};
 
 /// The interval between statuses while the report does not change.
 const MAX_STATUS_INTERVAL_MS: u64 = 250;
@@ -97,6 +97,7 @@ impl Peer {
         (region, id): (RegionId, RegionId),
         incarnation: u64,
         settings: LinkSettings,
+        idle_times: &DrainIdleTimes,
         view: &RegionView,
         now: Now,
     ) -> Self {
@@ -111,7 +112,7 @@ impl Peer {
             arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
-            throttle: DrainThrottle::default(),
+            throttle: DrainThrottle::new(idle_times.get_idle_ms(view, id)),
             flush_extent: FlushExtent::default(),
             session: None,
         }
