@@ -90,3 +90,18 @@ A third reader, who wrote none of them, compared three later changes with their 
 `cut_off_region_that_needs_a_scan_does_not_freeze_the_others` keeps its assertions and empties one more region. The
 compatibility tests lose an exemption. `power_cut_beside_a_member_that_a_second_restore_gave_up_needs_attestations`
 replaces a test that required the unsafe election of bug 219.
+
+## Third review
+
+A reviewer who wrote none of these read each change against its predecessor, the second review's tests among them. It planted no faults.
+No strictness was lost.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A leader fault gets a new backlog once 60% of the drain is final (7305c7f) | Yes: its own precondition raced with the drain | As strict. Sizes, rates and timeouts are the original ones, and the balance is exact. The old backlog must finish before the next cut, so that cut hides no stall. The race is narrower, not gone. The larger backlog of 29d2b9a changed the workload, and is wholly undone |
+| The simulated operator repeats a withdrawn attestation (23be3b0, 7305c7f) | Yes: since bug 222 a restart withdraws one, and the operator ignored that | 23be3b0 alone was weaker: it could hide a lost proof of any disk that was ever attested. 7305c7f ends that at the next executed block, which the simulator samples before a fault. No damaged disk is attested, and no safety check or timeout changed |
+| The pacer's unused rate (3e5329e) | Yes: without a normal latency, the rule was never reached | Stricter, with the same assertion |
+| Credits and refunds of rewritten regions (e5f9a11) | Incomplete | Stricter: it only adds a check, and forgets only the blocks that a rewrite replaced |
+| Damage outside a seal's padding (93d133f) | Too lenient | Stricter: a read must report it, and only the active segment may be restored. The offsets are the same |
+| Double rollbacks after a destroyed sector (6a7619d) | It omitted faults | Stricter: more faults, and the same excuses for logged damage |
+| A placeholder payment's real `EndToEndId` (b95b954); a rollback beside a lost member set (2028c76) | Each had lost a case | Stricter: both only add assertions |
