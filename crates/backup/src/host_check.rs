@@ -67,6 +67,8 @@ fn check_logs(
          again. To lose this host's blocks instead, pass --accept-rollback",
         messages.join("\n")
     );
+    // A directory has several logs if a repair has retained one.
+    directories.dedup();
     Ok(directories)
 }
 

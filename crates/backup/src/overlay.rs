@@ -15,7 +15,7 @@ use zledger_storage::{Disk, File, FileSystemDisk};
 /// Holds the directory's lock. Files can be renamed, removed and overwritten, but not resized.
 #[derive(Debug)]
 pub(crate) struct OverlayDisk {
-    base: Box<dyn Disk>,
+    base: Arc<dyn Disk>,
     files: Mutex<BTreeMap<String, Arc<FileChanges>>>,
 }
 
@@ -43,7 +43,12 @@ impl OverlayDisk {
             (name.clone(), Arc::new(FileChanges { base_name: name, writes: Mutex::default() }))
         };
         let files = Mutex::new(base.list()?.into_iter().map(create_entry).collect());
-        Ok(Arc::new(Self { base, files }))
+        Ok(Arc::new(Self { base: base.into(), files }))
+    }
+
+    /// Returns a view of the same files, in which renames and removals are independent of this one.
+    pub fn copy_directory(&self) -> Arc<Self> {
+        Arc::new(Self { base: self.base.clone(), files: Mutex::new(self.files.lock().clone()) })
     }
 }
 

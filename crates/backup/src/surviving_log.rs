@@ -20,7 +20,7 @@ use zledger_consensus::Entry;
 use zledger_replica::{
     decode_block, find_recorded_log_end, has_rejoined, is_restore_entry, is_restored_between,
 };
-use zledger_storage::Salvage;
+use zledger_storage::{LogRepair, Salvage};
 use zledger_types::get_unix_ms;
 
 use crate::Archive;
@@ -56,7 +56,7 @@ pub(crate) enum Difference {
     DamagedEnd,
 }
 
-/// The intact blocks in one directory, which is never written to.
+/// The intact blocks of one log in a directory, which is never written to.
 pub(crate) struct SurvivingLog {
     pub directory: PathBuf,
     /// The last intact block, other than a restore's entry. Its height is 0 if there is none.
@@ -68,6 +68,8 @@ pub(crate) struct SurvivingLog {
     has_lost_tail: bool,
     /// Whether the replica did not know itself to be behind.
     has_rejoined: bool,
+    /// Whether this is the log before a repair that retained its segments.
+    is_retained: bool,
     salvage: Salvage,
 }
 
@@ -78,31 +80,48 @@ impl SurvivingLog {
         let data_directory = fs::canonicalize(data_directory)?;
         let moved_directories = list_moved_directories(&data_directory)
             .with_context(|| format!("cannot list the directories next to {data_directory:?}"))?;
-        let mut logs = vec![Self::scan_directory(disk, data_directory)?];
-        for directory in moved_directories {
-            logs.push(Self::scan_directory(OverlayDisk::lock_directory(&directory)?, directory)?);
+        let mut logs = Self::scan_directory(disk, data_directory)?;
+        let own_count = logs.len();
+        for directory in moved_directories.into_iter().rev() {
+            logs.extend(Self::scan_directory(OverlayDisk::lock_directory(&directory)?, directory)?);
         }
         // A replica that has rejoined has every committed block of its earlier directories again.
         let mut rejoined_end = None::<LogPosition>;
-        for index in [0].into_iter().chain((1..logs.len()).rev()) {
-            let log = &mut logs[index];
+        for log in &mut logs {
             if rejoined_end.is_some_and(|end| end > log.end && end.height >= log.recorded_height) {
                 log.has_lost_tail = false;
             } else if log.has_rejoined && !log.has_lost_tail {
                 rejoined_end = Some(log.end);
             }
         }
+        logs[own_count..].reverse();
         Ok(logs)
     }
 
-    fn scan_directory(disk: Arc<OverlayDisk>, directory: PathBuf) -> Result<Self> {
+    /// Returns the current log, and then those that repairs have retained, the latest first.
+    fn scan_directory(mut disk: Arc<OverlayDisk>, directory: PathBuf) -> Result<Vec<Self>> {
+        let mut logs = vec![Self::scan_log(disk.clone(), directory.clone(), false)?];
+        loop {
+            disk = disk.copy_directory();
+            if !LogRepair::revert_to_retained_segments(&*disk)? {
+                break;
+            }
+            logs.push(Self::scan_log(disk.clone(), directory.clone(), true)?);
+        }
+        if logs.iter().all(|log| log.salvage.get_last_index() < log.recorded_height) {
+            logs.iter_mut().for_each(|log| log.has_lost_tail = true);
+        }
+        Ok(logs)
+    }
+
+    fn scan_log(disk: Arc<OverlayDisk>, directory: PathBuf, is_retained: bool) -> Result<Self> {
         let (recorded_height, has_rejoined) =
-            (find_recorded_log_end(&*disk)?, has_rejoined(&*disk)?);
+            (find_recorded_log_end(&*disk)?, !is_retained && has_rejoined(&*disk)?);
         let salvage =
             Salvage::scan(disk).with_context(|| format!("cannot read the log in {directory:?}"))?;
         let (height, committed_height) =
             (salvage.get_last_index(), salvage.get_hard_state().commit_index);
-        let has_lost_tail = salvage.has_lost_tail() || height < recorded_height;
+        let has_lost_tail = salvage.has_lost_tail();
         let mut log = Self {
             directory,
             end: LogPosition::default(),
@@ -110,6 +129,7 @@ impl SurvivingLog {
             recorded_height,
             has_lost_tail,
             has_rejoined,
+            is_retained,
             salvage,
         };
         match (log.read_entry(height.saturating_sub(1))?, log.read_entry(height)?) {
@@ -190,7 +210,9 @@ impl SurvivingLog {
                 "and is damaged after that, so it may have had later blocks".to_owned()
             }
         };
-        format!("the log in {:?} ends at height {height} of term {term}, {detail}", self.directory)
+        let (name, directory) =
+            (if self.is_retained { "retained log" } else { "log" }, &self.directory);
+        format!("the {name} in {directory:?} ends at height {height} of term {term}, {detail}")
     }
 
     /// Returns consecutive blocks from `height` on, or none if that one is damaged or after the end.

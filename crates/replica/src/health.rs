@@ -10,14 +10,17 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-use zledger_storage::{Disk, Log, is_damage};
+use zledger_storage::{Disk, Log, LogRepair, is_damage};
 use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
+use crate::commit_record::load_commit_index;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
+/// An empty file that shows a quarantine even if no file can be read.
+const QUARANTINE_MARKER_NAME: &str = "quarantined";
 
 /// What a driver does after an actor or [`Replica::open`](crate::Replica::open) has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +108,7 @@ impl Health {
         }
         let health = Self {
             disk: config.disk.clone(),
-            identity: Mutex::new(stored.unwrap_or_else(|| create_lost_identity(config))),
+            identity: Mutex::new(stored.map_or_else(|| create_lost_identity(config), Ok)?),
             store_lock: Mutex::default(),
             is_stopping: false.into(),
             failure: OnceLock::new(),
@@ -120,7 +123,29 @@ impl Health {
         // After a killed process or a failed sync, what was read may be only in the page cache, or
         // only in the first copy. `update` would never store it again.
         health.get_identity().store(disk)?;
+        health.store_quarantine_marker()?;
         Ok(health)
+    }
+
+    fn store_quarantine_marker(&self) -> io::Result<()> {
+        if self.get_identity().quarantine.is_none() || has_quarantine_marker(&*self.disk)? {
+            return Ok(());
+        }
+        self.disk.create(QUARANTINE_MARKER_NAME)?;
+        self.disk.sync_directory()
+    }
+
+    /// Stores that the replica is proven, with a log that is durable up to `durable_index`.
+    ///
+    /// That log replaces those that repairs have retained, unless it lacks entries that were
+    /// committed here. An attestation was then false, and they may be the last copy.
+    pub(crate) fn record_rejoin(&self, durable_index: u64) -> io::Result<()> {
+        if self.get_identity().origin == DiskOrigin::RolledBack
+            && durable_index >= load_commit_index(&*self.disk)
+        {
+            LogRepair::remove_retained_segments(&*self.disk)?;
+        }
+        self.update_identity(|identity| identity.origin = DiskOrigin::Existing)
     }
 
     /// Records durably what `error` shows about the data directory, and stops the node. A driver
@@ -131,9 +156,11 @@ impl Health {
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
         let error = if is_damage(error) { &damage } else { error };
         let result = match quarantine {
-            Some(QuarantineError(quarantine)) => self.update_identity(|identity| {
-                identity.quarantine.get_or_insert_with(|| quarantine.clone());
-            }),
+            Some(QuarantineError(quarantine)) => self
+                .update_identity(|identity| {
+                    identity.quarantine.get_or_insert_with(|| quarantine.clone());
+                })
+                .and_then(|()| self.store_quarantine_marker()),
             None if error.kind() == io::ErrorKind::InvalidData => self.mark_damaged(error),
             None => Ok(()),
         };
@@ -253,13 +280,22 @@ fn add_damage(identity: &mut Identity, cause: String) {
     identity.last_damage = Some(truncate_cause(cause));
 }
 
+fn has_quarantine_marker(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == QUARANTINE_MARKER_NAME))
+}
+
 /// Without either copy, the replica may have been behind, and its index has an unknown secret.
-fn create_lost_identity(config: &ReplicaConfig) -> Identity {
+fn create_lost_identity(config: &ReplicaConfig) -> io::Result<Identity> {
     let seed = zledger_merkle::hash_leaf(&config.incarnation.to_le_bytes());
     // Only the holder of the key can compute this, and the signature is never published.
     let secret = zledger_merkle::hash_leaf(&config.signer.sign(seed).s).0;
     let secret = *secret.first_chunk().expect("a hash has 32 bytes");
     let mut identity = Identity::new(&config.signer, DiskOrigin::RolledBack, secret);
     identity.needs_rebuild = true;
-    identity
+    // Of the two kinds, this one tells the operator to keep the directory.
+    identity.quarantine = has_quarantine_marker(&*config.disk)?.then(|| Quarantine {
+        kind: QuarantineKind::Divergence,
+        cause: "it was quarantined, and both identity files with the cause are damaged".to_owned(),
+    });
+    Ok(identity)
 }

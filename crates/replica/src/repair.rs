@@ -5,6 +5,9 @@
 //!
 //! A peer's entry equals the lost one if both replicas know it to be committed, or if the peer has
 //! the intact entry after the gap, by Raft's log matching property.
+//!
+//! A read error may be transient, and affect every replica. So a repair that no peer helps repeats
+//! the failed read, and starts over once it succeeds.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,6 +25,9 @@ use crate::{PeerMessage, Ports};
 const MAX_REPLY_BYTES: u64 = 512 << 10;
 /// The next peer is asked after this long. A late reply is still used.
 const REQUEST_TIMEOUT_US: u64 = 50_000;
+const READ_RETRY_INTERVAL_US: u64 = 1_000_000;
+/// Without a leader, an unreadable end of the log counts as lost after this long.
+const UNREADABLE_TAIL_TIMEOUT_US: u64 = 60_000_000;
 
 /// A message about a gap in a log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +84,9 @@ pub(crate) struct RepairHost {
     known_terms: Vec<TermEnds>,
     peer: u8,
     request_timeout_at_us: u64,
+    next_read_retry_us: u64,
+    /// The end of the wait for an unreadable end of the log, once it has begun.
+    tail_timeout_at_us: Option<u64>,
 }
 
 impl RepairHost {
@@ -89,6 +98,8 @@ impl RepairHost {
             lacking_peers: BTreeSet::new(),
             peer: 0,
             request_timeout_at_us: 0,
+            next_read_retry_us: 0,
+            tail_timeout_at_us: None,
         }
     }
 
@@ -166,24 +177,50 @@ impl RepairHost {
         Ok(())
     }
 
-    /// Returns the time of the next call. Fails with `Interrupted` when the repair is finished.
+    /// Returns the time of the next call. Fails with `Interrupted` when the repair is finished, or
+    /// must start over.
     pub fn poll(&mut self, context: &Context, ports: &impl Ports) -> io::Result<Option<u64>> {
         let Some(repair) = &mut self.repair else { return Ok(None) };
         let now_us = ports.now().monotonic_us;
         let gap = match repair.run_step()? {
             RepairStep::Copied => return Ok(Some(now_us)),
             RepairStep::Complete => {
-                let is_behind = repair.get_salvage().has_lost_tail();
-                return self.finish_repair(is_behind, context).map(|()| None);
+                let salvage = repair.get_salvage();
+                let is_behind = salvage.has_lost_tail();
+                let timeout_at_us =
+                    *self.tail_timeout_at_us.get_or_insert(now_us + UNREADABLE_TAIL_TIMEOUT_US);
+                if !is_behind || !salvage.has_read_error() || now_us >= timeout_at_us {
+                    return self.finish_repair(is_behind, context).map(|()| None);
+                }
+                // No entry has term 0, so no peer fills this gap, and a leader's reply ends it.
+                let next_index = salvage.get_last_index() + 1;
+                Gap { indexes: next_index..next_index + 1, next_term: 0 }
             }
             RepairStep::Missing { indexes, next_term } => Gap { indexes, next_term },
         };
         if self.gap.as_ref() != Some(&gap) {
-            let reason = format!("the repair of its log: entries {:?} from a peer", gap.indexes);
+            let reason = match self.tail_timeout_at_us {
+                None => format!("the repair of its log: entries {:?} from a peer", gap.indexes),
+                Some(_) => format!(
+                    "the repair of its log: a successful read from entry {} on, or a leader, for \
+                     at most {} s",
+                    gap.indexes.start,
+                    UNREADABLE_TAIL_TIMEOUT_US / 1_000_000
+                ),
+            };
+            self.next_read_retry_us = now_us + READ_RETRY_INTERVAL_US;
             *context.suspension_reason.lock() = Some(reason);
             self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {
             self.peer = self.peer.wrapping_add(1);
+            if now_us >= self.next_read_retry_us {
+                if repair.get_salvage().retry_failed_read() {
+                    self.repair = None;
+                    let message = "the log is readable again, and its repair starts over";
+                    return Err(io::Error::new(io::ErrorKind::Interrupted, message));
+                }
+                self.next_read_retry_us = ports.now().monotonic_us + READ_RETRY_INTERVAL_US;
+            }
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }

@@ -150,6 +150,21 @@ fn damaged_end_is_reported_after_the_intact_blocks_are_copied() {
 }
 
 #[test]
+fn blocks_that_a_repair_could_not_read_are_copied_from_the_retained_segments() {
+    let host = &Host::create(&[1; 50], 50);
+    let disk = host.open_disk();
+    let file = disk.open("log-0000000001").unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    file.write_at(0, &vec![0xff; bytes.len()]).unwrap();
+    let mut repair = LogRepair::begin(Salvage::scan(disk).unwrap(), OPTIONS).unwrap();
+    repair.finish().unwrap();
+    file.write_at(0, &bytes).unwrap();
+    drop((repair, file));
+    assert_copies([(host, None)], &[1; 50]);
+}
+
+#[test]
 fn damaged_end_is_read_from_its_copy() {
     let host = &Host::create(&[1; 3], 3).flip_bits(3, 1000..1020);
     assert_copies([(host, None)], &[1; 3]);
@@ -168,7 +183,7 @@ fn scan_with_unreadable_sector(host: &Host, select_offset: fn(usize) -> usize) -
         }
     }
     let disk = OverlayDisk::new(Box::new(disk)).unwrap();
-    SurvivingLog::scan_directory(disk, host.get_data_directory()).unwrap()
+    SurvivingLog::scan_directory(disk, host.get_data_directory()).unwrap().remove(0)
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::io;
 
-use zledger_consensus::DiskOrigin;
 use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 
 use super::{Node, NodeMessage};
@@ -35,7 +34,7 @@ impl Node {
         if self.consensus.has_lasting_proof()
             && !std::mem::replace(&mut self.disk.has_stored_proof, true)
         {
-            health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
+            health.record_rejoin(status.durable_index)?;
         }
         let now_us = ports.now().monotonic_us;
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {

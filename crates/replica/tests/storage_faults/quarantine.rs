@@ -1,6 +1,7 @@
 //! A record that was rewritten with valid checksums is never served.
 
 use zledger_replica::DiskOrigin;
+use zledger_storage::Disk;
 use zledger_types::{AuditTree, BankId, QuarantineKind, TransferId};
 
 use crate::damage::{remove_files, rewrite_first_transfer, rewrite_log};
@@ -39,6 +40,23 @@ fn rewritten_record_quarantines_the_replica_until_its_directory_is_replaced() {
         region.start(0);
         region.check_history();
     }
+}
+
+#[test]
+fn quarantine_survives_read_errors_in_both_identity_files() {
+    let mut region = Region::create(3, 300);
+    region.kill(0);
+    let disk = region.machines[0].disk.clone();
+    rewrite_first_transfer(&disk);
+    region.start(0);
+    region.run_for(3000);
+    assert!(region.get_status(0).storage.quarantine.is_some());
+    let names = disk.list().unwrap();
+    ["identity", "identity.copy"].iter().for_each(|name| disk.make_unreadable(name, 0).unwrap());
+    region.cut_power(0, 0);
+    region.start(0);
+    assert_waiting(&mut region, 0, "Keep its data directory");
+    assert_eq!(disk.list().unwrap(), names);
 }
 
 #[test]

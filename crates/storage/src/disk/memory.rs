@@ -67,9 +67,19 @@ impl MemoryDisk {
 
     /// Fails each read of the physical sector at `offset`, until a write replaces all of it.
     pub fn make_unreadable(&self, name: &str, offset: usize) -> io::Result<()> {
+        self.fail_reads(name, offset, u64::MAX)
+    }
+
+    /// Like [`Self::make_unreadable`], but fails at most `read_count` reads.
+    pub fn fail_reads(&self, name: &str, offset: usize, read_count: u64) -> io::Result<()> {
         let inode = self.state.lock().get_inode(name)?;
-        inode.lock().unreadable_offsets.insert(offset - offset % PHYSICAL_SECTOR_SIZE);
+        inode.lock().unreadable_offsets.insert(offset - offset % PHYSICAL_SECTOR_SIZE, read_count);
         Ok(())
+    }
+
+    /// Ends every [`Self::make_unreadable`], as after a transient fault of the device.
+    pub fn clear_read_errors(&self) {
+        self.state.lock().names.values().for_each(|inode| inode.lock().unreadable_offsets.clear());
     }
 
     /// Returns an independent directory with the current contents, all of them durable.
@@ -227,8 +237,8 @@ struct Inode {
     earlier_lengths: Vec<usize>,
     /// By sector offset, oldest first. Bytes that are absent from a version are zero.
     earlier_sectors: BTreeMap<usize, Vec<Vec<u8>>>,
-    /// The offsets of the physical sectors that cannot be read.
-    unreadable_offsets: BTreeSet<usize>,
+    /// The offsets of the physical sectors that cannot be read, and how many more reads fail.
+    unreadable_offsets: BTreeMap<usize, u64>,
 }
 
 impl Inode {
@@ -255,7 +265,7 @@ impl Inode {
             self.resize(end);
         }
         self.data[offset..end].copy_from_slice(data);
-        self.unreadable_offsets.retain(|&it| it < offset || it + PHYSICAL_SECTOR_SIZE > end);
+        self.unreadable_offsets.retain(|&it, _| it < offset || it + PHYSICAL_SECTOR_SIZE > end);
     }
 
     fn destroy_unsynced_sectors(&mut self, rng: &mut SmallRng, max_count: usize) -> usize {
@@ -336,16 +346,16 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.read_bytes += buffer.len() as u64;
-        let inode = self.inode.lock();
+        let inode = &mut *self.inode.lock();
         let source = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));
         let source = source.ok_or_else(|| {
             let message = format!("{} has no {} bytes at offset {offset}", self.name, buffer.len());
             io::Error::new(io::ErrorKind::UnexpectedEof, message)
         })?;
         let start = offset as usize - offset as usize % PHYSICAL_SECTOR_SIZE;
-        if let Some(it) =
-            inode.unreadable_offsets.range(start..offset as usize + buffer.len()).next()
-        {
+        let mut sectors = inode.unreadable_offsets.range_mut(start..offset as usize + buffer.len());
+        if let Some((it, read_count)) = sectors.find(|(_, read_count)| **read_count > 0) {
+            *read_count -= 1;
             let message = format!("{} is unreadable at offset {it}", self.name);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -35,6 +36,8 @@ pub(super) struct DamagedStream {
     pub sealed_layout: Option<Layout>,
     has_valid_length: bool,
     pub has_damage: bool,
+    /// The file range of the last read that the device failed.
+    pub unreadable_range: Option<Range<u64>>,
 }
 
 impl DamagedStream {
@@ -53,7 +56,7 @@ impl DamagedStream {
         let Some(file) = accept_corruption(disk.open(&name.to_string()))? else {
             return Ok(Self { has_damage: true, ..Self::default() });
         };
-        visit_sectors(&*file, |index, mut sector| {
+        let unreadable_range = visit_sectors(&*file, |index, mut sector| {
             let is_intact = |bytes: &[u8]| {
                 bytes == [0; SECTOR_SIZE] || decode_sector(name.sequence, index, bytes).is_some()
             };
@@ -84,7 +87,15 @@ impl DamagedStream {
             file.sync()?;
         }
         let (bytes, has_valid_length) = (bytes.into(), segment.is_some());
-        Ok(Self { bytes, payload_lengths, boundaries, sealed_layout, has_valid_length, has_damage })
+        Ok(Self {
+            bytes,
+            payload_lengths,
+            boundaries,
+            sealed_layout,
+            has_valid_length,
+            has_damage,
+            unreadable_range,
+        })
     }
 
     /// Returns the readable bytes from `start`, and whether the stream was unwritten after them.
@@ -106,36 +117,47 @@ impl DamagedStream {
 }
 
 /// Calls `visit` with the index of each whole sector, and its bytes if the device can read them.
-fn visit_sectors(file: &dyn File, mut visit: impl FnMut(u64, Option<&mut [u8]>)) -> io::Result<()> {
+/// Returns the file range of the last failed read.
+fn visit_sectors(
+    file: &dyn File,
+    mut visit: impl FnMut(u64, Option<&mut [u8]>),
+) -> io::Result<Option<Range<u64>>> {
+    let mut unreadable_range = None;
     let sector_count = (file.get_length()? / SECTOR_SIZE as u64).saturating_sub(1);
     let mut buffer = vec![0; READ_SECTOR_COUNT * SECTOR_SIZE];
     for first_index in (0..sector_count).step_by(READ_SECTOR_COUNT) {
         buffer.truncate((sector_count - first_index) as usize * SECTOR_SIZE);
-        read_sectors(file, get_file_offset(first_index), &mut buffer)?;
+        unreadable_range =
+            read_sectors(file, get_file_offset(first_index), &mut buffer)?.or(unreadable_range);
         for (sector, index) in buffer.chunks_exact_mut(SECTOR_SIZE).zip(first_index..) {
             visit(index, (*sector != UNREADABLE_SECTOR).then_some(sector));
         }
     }
-    Ok(())
+    Ok(unreadable_range)
 }
 
 /// Fills `buffer` with the whole sectors from `offset` on. Only those of an unreadable physical
-/// sector become [`UNREADABLE_SECTOR`].
-pub(super) fn read_sectors(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+/// sector become [`UNREADABLE_SECTOR`]. Returns the file range of the last of those.
+pub(super) fn read_sectors(
+    file: &dyn File,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<Option<Range<u64>>> {
     if accept_corruption(file.read_at(offset, buffer))?.is_some() {
-        return Ok(());
+        return Ok(None);
     }
-    let mut start = 0;
+    let (mut start, mut unreadable_range) = (0, None);
     while start < buffer.len() {
         let file_offset = offset + start as u64;
         let size = PHYSICAL_SECTOR_SIZE - file_offset as usize % PHYSICAL_SECTOR_SIZE;
         let end = buffer.len().min(start + size);
         if accept_corruption(file.read_at(file_offset, &mut buffer[start..end]))?.is_none() {
             buffer[start..end].as_chunks_mut().0.fill(UNREADABLE_SECTOR);
+            unreadable_range = Some(file_offset..offset + end as u64);
         }
         start = end;
     }
-    Ok(())
+    Ok(unreadable_range)
 }
 
 /// Returns whether at most one bit of the header of `file` is wrong.

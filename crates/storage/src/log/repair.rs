@@ -2,13 +2,16 @@
 //!
 //! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
 //! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
-//! so an entry that may be the last copy is always readable. An empty file names the phase:
+//! and are [retained](retention) if those may lack entries. So an entry that may be the last copy is
+//! never destroyed. An empty file names the phase:
 //!
 //! | File | A restart |
 //! |---|---|
 //! | `repair-renaming` | Renames the damaged segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
-//! | Neither | Removes any damaged segment |
+//! | Neither | Removes or retains any damaged segment |
+
+mod retention;
 
 use std::io;
 use std::ops::Range;
@@ -106,11 +109,27 @@ impl LogRepair {
     }
 
     /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
-    /// discards the intact entries after the missing one.
+    /// drops the intact entries after the missing one. If it does, or if the tail is lost, the damaged
+    /// segments stay until [`Self::remove_retained_segments`].
     pub fn finish(&mut self) -> io::Result<()> {
         self.append_entries(&[])?;
-        change_phase(&*self.salvage.disk, &self.phase_name, None)?;
-        remove_damaged_segments(&*self.salvage.disk)
+        let salvage = &self.salvage;
+        let must_retain = salvage.has_lost_tail() || self.next_index <= salvage.get_last_index();
+        let sequence = salvage.intact_count as u64;
+        retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
+    }
+
+    /// Removes the segments that repairs have retained. The log in `disk` must be open, and have
+    /// every committed entry that they may hold.
+    pub fn remove_retained_segments(disk: &dyn Disk) -> io::Result<()> {
+        retention::remove_generations(disk)
+    }
+
+    /// Returns the log to its files before the latest repair that retained them, or returns `false`
+    /// if there is none. This drops all later entries and is not atomic, so `disk` must be a copy.
+    pub fn revert_to_retained_segments(disk: &dyn Disk) -> io::Result<bool> {
+        undo_unfinished_repair(disk)?;
+        retention::revert_generation(disk)
     }
 
     fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
@@ -126,16 +145,16 @@ impl LogRepair {
 pub(super) fn check_no_repair(disk: &dyn Disk) -> io::Result<()> {
     match find_phase_name(disk)? {
         Some(name) => Err(create_corruption_error(&name, 0, "the log's repair is unfinished")),
-        None => remove_damaged_segments(disk),
+        None => retention::clean_up_segments(disk),
     }
 }
 
 pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
-    let Some(phase_name) = find_phase_name(disk)? else { return remove_damaged_segments(disk) };
+    let Some(phase_name) = find_phase_name(disk)? else {
+        return retention::clean_up_segments(disk);
+    };
     if let Some(sequence) = parse_copying_name(&phase_name) {
-        for name in SegmentName::list_all(disk)?.iter().filter(|name| name.sequence >= sequence) {
-            disk.remove(&name.to_string())?;
-        }
+        remove_segments_from(disk, sequence)?;
         change_phase(disk, &phase_name, Some(RENAMING_NAME))?;
     }
     for name in disk.list()? {
@@ -168,8 +187,7 @@ fn change_phase(disk: &dyn Disk, old_name: &str, new_name: Option<&str>) -> io::
     disk.sync_directory()
 }
 
-fn remove_damaged_segments(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list()?;
-    let mut damaged = names.iter().filter(|name| parse_damaged_name(name).is_some());
-    damaged.try_for_each(|name| disk.remove(name))
+fn remove_segments_from(disk: &dyn Disk, sequence: u64) -> io::Result<()> {
+    let mut names = SegmentName::list_all(disk)?.into_iter().filter(|it| it.sequence >= sequence);
+    names.try_for_each(|name| disk.remove(&name.to_string()))
 }

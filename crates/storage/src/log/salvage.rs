@@ -47,6 +47,8 @@ pub struct Salvage {
     hard_state: HardState,
     position: StreamPosition,
     is_damaged: bool,
+    /// The index in `segments` and the file range of the last read that the device failed.
+    failed_read: Option<(usize, Range<u64>)>,
 }
 
 /// Consecutive entries of one term in one range of a segment's stream.
@@ -94,6 +96,7 @@ impl Salvage {
             hard_state: HardState::default(),
             position: StreamPosition::Complete,
             is_damaged: false,
+            failed_read: None,
         };
         let (mut end, mut next_sequence) = (StreamEnd::Seal, 0);
         for name in names {
@@ -104,6 +107,9 @@ impl Salvage {
             let is_successor = name.sequence == next_sequence;
             let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
             next_sequence = name.sequence + 1;
+            if let Some(range) = stream.unreadable_range.clone() {
+                salvage.failed_read = Some((salvage.segments.len(), range));
+            }
             salvage.segments.push((name.sequence, name.to_string()));
             salvage.is_damaged |= stream.has_damage || !is_successor;
             if is_spare {
@@ -135,6 +141,20 @@ impl Salvage {
     /// missing entries restores everything that the replica acknowledged.
     pub fn has_lost_tail(&self) -> bool {
         self.position != StreamPosition::Complete
+    }
+
+    /// Returns whether the device failed a read of the scan. Those bytes may be intact.
+    pub fn has_read_error(&self) -> bool {
+        self.failed_read.is_some()
+    }
+
+    /// Repeats the last failed read of the scan. Returns whether there was one, and it now succeeds.
+    pub fn retry_failed_read(&self) -> bool {
+        self.failed_read.as_ref().is_some_and(|(segment_index, range)| {
+            let mut buffer = vec![0; (range.end - range.start) as usize];
+            let file = self.disk.open(&self.segments[*segment_index].1);
+            file.and_then(|file| file.read_at(range.start, &mut buffer)).is_ok()
+        })
     }
 
     /// Returns the last readable hard state.

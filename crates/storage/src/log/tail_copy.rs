@@ -13,6 +13,7 @@
 //! The slots consist of valid sectors without payload, and use their padding. Releases 0.1 and 0.2
 //! take them for the remains of a torn batch, and erase them. Sealing truncates them.
 
+use std::cmp::max_by_key;
 use std::io;
 use std::ops::Range;
 
@@ -176,19 +177,33 @@ impl StoredCopy {
     ) -> io::Result<Option<Self>> {
         let slot_size = (slots.end - slots.start) / 2;
         let head = Region::read(file, sequence, offset..offset + PHYSICAL_SECTOR_SIZE as u64)?;
-        let first_index = get_index_at(offset);
-        let sector = decode_sector(sequence, first_index, head.get_sector(first_index));
-        let Some(sector) = sector.filter(|sector| sector.payload.is_empty()) else {
-            return Ok(None);
-        };
-        let [stored_size, min_length, start_offset, byte_count] =
-            [0, 8, 16, 24].map(|offset| u64::from_le_bytes(get_array(sector.padding, offset)));
-        if stored_size != slot_size || byte_count > slot_size || start_offset > slots.start {
+        if head.get_payload_length(get_index_at(offset)) != Some(0) {
             return Ok(None);
         }
         let slot = Region::read(file, sequence, offset..offset + slot_size)?;
-        let sectors =
-            slot.list_indexes().map_while(|it| decode_sector(sequence, it, slot.get_sector(it)));
+        Ok(Self::decode_slot(&slot, slots, offset))
+    }
+
+    /// Returns the latest of this copy and those in `region`, which is a later read of both slots.
+    fn select_latest(self, region: &Region) -> Self {
+        let slots = self.slots.clone();
+        let offsets = [slots.start, slots.start.midpoint(slots.end)].into_iter();
+        let copies = offsets.filter_map(|offset| Self::decode_slot(region, slots.clone(), offset));
+        copies.fold(self, |latest, copy| max_by_key(copy, latest, |it| it.tail.get_end_offset()))
+    }
+
+    /// `region` must contain the slot at `offset`.
+    fn decode_slot(region: &Region, slots: Range<u64>, offset: u64) -> Option<Self> {
+        let (sequence, slot_size) = (region.sequence, (slots.end - slots.start) / 2);
+        let indexes = get_index_at(offset)..get_index_at(offset + slot_size);
+        let sector = decode_sector(sequence, indexes.start, region.get_sector(indexes.start));
+        let sector = sector.filter(|sector| sector.payload.is_empty())?;
+        let [stored_size, min_length, start_offset, byte_count] =
+            [0, 8, 16, 24].map(|offset| u64::from_le_bytes(get_array(sector.padding, offset)));
+        if stored_size != slot_size || byte_count > slot_size || start_offset > slots.start {
+            return None;
+        }
+        let sectors = indexes.map_while(|it| decode_sector(sequence, it, region.get_sector(it)));
         let copy = sectors.map(|sector| sector.padding).collect::<Vec<_>>().concat();
         let durable_offset = sector.durable_offset;
         let copy = (copy.get(..PREFIX_SIZE + byte_count as usize + CHECKSUM_SIZE))
@@ -199,7 +214,7 @@ impl StoredCopy {
             tail.start_offset.is_multiple_of(PAYLOAD_SIZE as u64)
                 && get_physical_offset(tail.get_end_offset()) < slots.start
         };
-        Ok(tail.filter(is_before_slots).map(|tail| Self { slots, min_length, tail }))
+        tail.filter(is_before_slots).map(|tail| Self { slots, min_length, tail })
     }
 }
 
@@ -291,10 +306,12 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Opt
     };
     file.disable_read_ahead();
     let Some(copy) = StoredCopy::find_latest(&file, sequence)? else { return Ok(None) };
+    let stored_slots = Region::read(&file, sequence, copy.slots.clone())?;
+    // The search may have missed the latest copy because of a transient read error.
+    let copy = copy.select_latest(&stored_slots);
     let end_offset = copy.tail.get_end_offset();
     let stream_range = get_physical_offset(copy.tail.start_offset)..copy.slots.start;
     let stored = Region::read(&file, sequence, stream_range)?;
-    let stored_slots = Region::read(&file, sequence, copy.slots.clone())?;
     let is_proven_latest = stored.find_durable_offset() <= end_offset
         && stored_slots.list_indexes().all(|it| stored_slots.get_payload_length(it) == Some(0));
 
@@ -314,9 +331,12 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Opt
     }
     restored.write_changes(&file, &stored)?;
 
-    // A physical sector of the slots may hold the only copy until the stream is synced.
+    // A physical sector of the slots may hold the only copy until the stream is synced. After a lost
+    // end, an unreadable one may hold the only copy of the last batch, and the repair retains it.
     let mut slots = stored_slots.clone();
-    if let Some(offset) = slots.erase_corrupt_sectors(slots.list_indexes().start) {
+    if let Some(offset) = slots.erase_corrupt_sectors(slots.list_indexes().start)
+        && restored.find_durable_offset() != LOST_END_OFFSET
+    {
         file.sync()?;
         slots.write_changes(&file, &stored_slots)?;
         damage_offset.get_or_insert(offset);

@@ -129,10 +129,91 @@ fn repair_restores_the_log_or_reports_a_lost_tail_despite_crashes() {
         } else {
             assert_eq!((hard_state, &entries), (log.hard_state, expected), "seed {seed}");
         }
-        assert!(disk.list().unwrap().iter().all(|name| name.starts_with("log")), "seed {seed}");
+        let has_only_log = || disk.list().unwrap().iter().all(|name| name.starts_with("log"));
+        assert!(salvage.has_lost_tail() || has_only_log(), "seed {seed}");
+        LogRepair::remove_retained_segments(&disk).unwrap();
+        assert!(has_only_log(), "seed {seed}");
         counts[usize::from(salvage.has_lost_tail())] += 1;
     }
     assert!(counts.iter().all(|&count| count > 300), "{counts:?}");
+}
+
+/// Each round makes the log unreadable from a random segment on, until its repair is finished.
+#[test]
+fn unreadable_segments_are_retained_despite_crashes_and_later_repairs() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let log = WrittenLog::generate(rng);
+        let (disk, expected) = (&log.disk, read_log(&log.disk).unwrap());
+        for _ in 0..rng.random_range(1..4) {
+            let mut names = disk.list().unwrap();
+            names.retain(|name| name.starts_with("log-"));
+            for name in &names[rng.random_range(0..names.len())..] {
+                let offsets = (0..read_file(disk, name).len()).step_by(4096);
+                offsets.for_each(|offset| disk.make_unreadable(name, offset).unwrap());
+            }
+            schedule_failure(disk, rng, 60);
+            _ = log.repair(disk).inspect_err(assert_injected);
+            crash_randomly(disk, rng);
+            log.repair(disk).unwrap();
+            disk.clear_read_errors();
+        }
+        let copy = disk.deep_copy();
+        while LogRepair::revert_to_retained_segments(&copy).unwrap() {}
+        assert!(read_log(&copy).unwrap() == expected, "seed {seed}: the repair destroyed entries");
+
+        let repaired = read_log(disk).unwrap();
+        schedule_failure(disk, rng, 12);
+        _ = LogRepair::remove_retained_segments(disk).inspect_err(assert_injected);
+        crash_randomly(disk, rng);
+        assert_eq!(read_log(disk).unwrap(), repaired, "seed {seed}");
+        let copy = disk.deep_copy();
+        while LogRepair::revert_to_retained_segments(&copy).unwrap() {
+            let (_, entries) = read_log(&copy).unwrap();
+            assert!(log.states.iter().any(|state| state.starts_with(&entries)), "seed {seed}");
+        }
+        LogRepair::remove_retained_segments(disk).unwrap();
+        assert!(disk.list().unwrap().iter().all(|name| name.starts_with("log")), "seed {seed}");
+    }
+}
+
+/// The last batch starts in an unreadable physical sector, and one other sector fails some reads.
+fn check_transient_read_errors(last_payload_size: usize) {
+    let original = MemoryDisk::new();
+    Log::format(&share_disk(&original)).unwrap();
+    let options = LogOptions { initial_segment_bytes: 16_384, ..OPTIONS };
+    let (mut writer, _) = Log::open(share_disk(&original), options).unwrap();
+    for (index, size) in (1..).zip([600, 600, last_payload_size]) {
+        let entry = Entry { index, term: 1, payload: vec![7; size].into(), ..Entry::default() };
+        writer.append(&HardState { term: 1, ..HardState::default() }, &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    let (name, expected) = ("log-0000000000", read_log(&original.deep_copy()).unwrap().1);
+    for offset in (4096..read_file(&original, name).len()).step_by(4096) {
+        for read_count in (1..10).chain([u64::MAX]) {
+            let disk = original.deep_copy();
+            disk.make_unreadable(name, 0).unwrap();
+            disk.fail_reads(name, offset, read_count).unwrap();
+            _ = read_log(&disk);
+            Salvage::scan(share_disk(&disk)).unwrap();
+            disk.clear_read_errors();
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            let entries = salvage.read_entries(1..u64::MAX, u64::MAX).unwrap();
+            assert!(entries == expected, "{read_count} failed reads at {offset} destroy a batch");
+        }
+    }
+}
+
+#[test]
+fn transient_read_errors_in_the_last_batch_and_its_copy_lose_nothing() {
+    check_transient_read_errors(600);
+}
+
+/// The older slot is written over the start of the batch, which the newer one does not hold.
+#[test]
+#[should_panic(expected = "destroy a batch")]
+fn transient_read_errors_in_a_batch_that_exceeds_its_slot_lose_nothing() {
+    check_transient_read_errors(10_000);
 }
 
 #[test]
