@@ -51,6 +51,8 @@ profile. And the work runs as jobs of 8 `EndToEndId`, on the bank's two threads,
 `a_version_2_payment_is_found_beyond_the_depth_of_a_shared_search` were expected to fail, and pass.
 `compatibility::payments::version_2_payment_without_ids_is_found_at_the_last_index_of_its_message` and
 `corrected_payroll_does_not_pay_the_version_2_payment_at_its_last_index_again` run on real processes.
+Both fail if the comparison stops at index 256, because a payment is paid again. If the lookups stop there instead, the
+payroll pays one again, and the first test's query is `AG09`.
 `queries::a_payment_is_not_denied_after_an_incomplete_search` again requires all 8,192 indexes for `AG09`, not 256.
 
 **Cost.** Two more index entries for each such record. A payment or query without UETR and `TxId` costs
