@@ -284,11 +284,9 @@ fn verify_next_block(
     let index = chain.headers.size();
     let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
     stored.get_tree()?;
-    let (block, header) = (&stored.block, &stored.record.header);
-    let time_ms = chain.time_ms.max(block.time_ms);
-    if (header.previous, header.time_ms, header.is_sealed)
-        != (chain.last_hash, time_ms, block.is_sealed)
-    {
+    stored.verify_time_and_seal(chain.time_ms)?;
+    let header = &stored.record.header;
+    if header.previous != chain.last_hash {
         return Err(report_rewritten_block(index + 1, "its header does not continue the chain"));
     }
     let (last_hash, mut headers, mut nodes) =
@@ -298,7 +296,7 @@ fn verify_next_block(
         return Err(report_rewritten_block(index + 1, "its header is not in the header tree"));
     }
     *derivation = derivation.add_block(history, &stored)?;
-    *chain = Chain { headers, last_hash, time_ms };
+    *chain = Chain { headers, last_hash, time_ms: header.time_ms };
     Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
 }
 

@@ -138,6 +138,18 @@ impl ExecutedBlock {
         (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.report_mismatch())
     }
 
+    /// Compares the block's `time_ms` and `is_sealed` with its header. `previous_time_ms` is that
+    /// of the previous header, or 0.
+    pub fn verify_time_and_seal(&self, previous_time_ms: u64) -> io::Result<()> {
+        let (block, header) = (&self.block, &self.record.header);
+        let time_ms = previous_time_ms.max(block.time_ms);
+        if (header.time_ms, header.is_sealed) != (time_ms, block.is_sealed) {
+            let cause = "its time or its seal does not match its header";
+            return Err(report_rewritten_block(self.height(), cause));
+        }
+        Ok(())
+    }
+
     /// Returns the audit path of one event. It hashes only a small part of a stored block.
     pub fn prove_event(&self, index: u32) -> io::Result<Vec<Hash>> {
         if self.tree.get().is_some() {

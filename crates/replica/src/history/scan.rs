@@ -4,7 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use zledger_consensus::LogSource;
+use zledger_consensus::{Entry, LogSource};
 use zledger_merkle::{prove_range, verify_range};
 use zledger_types::encoding::Format;
 
@@ -49,8 +49,26 @@ impl History {
         drop(cache);
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
-        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
+        self.decode_entries(&self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?)
+    }
+
+    /// Verifies consecutive executed `entries`, at least one, for a caller that will execute them
+    /// again. That also depends on the fields of a block that are in no event.
+    pub fn verify_entries(&self, entries: &[Entry]) -> io::Result<()> {
+        let mut previous_time_ms = match entries[0].index - 1 {
+            0 => 0,
+            height => self.read_block_unhashed(height)?.record.header.time_ms,
+        };
+        for block in self.decode_entries(entries)? {
+            block.verify_time_and_seal(previous_time_ms)?;
+            previous_time_ms = block.record.header.time_ms;
+        }
+        Ok(())
+    }
+
+    /// Returns the verified blocks of consecutive executed `entries`, at least one.
+    fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
+        let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
         let blocks =

@@ -4,6 +4,7 @@ mod damage;
 mod devices;
 mod foreign_files;
 mod limits;
+mod log_pages;
 mod members;
 mod old_blocks;
 mod other_cluster;
