@@ -125,38 +125,65 @@ impl CrossChecks<'_> {
         if let Some(replay) = region.and_then(|it| self.find_replay(it))
             && finding.kind == FindingKind::Rollback
             && finding.evidence.is_none()
-            && !self.is_signed_after_starts(replay)?
         {
-            let name = &replay.state.export.region;
-            let detail = format!(
-                "the export of {name} may be older than the others, because no signature shows \
-                 their order; export again. {}",
-                finding.detail
-            );
-            *finding = Finding::unattributed(FindingKind::Rollback, detail);
+            *finding = self.find_proven_rollback(replay)?.unwrap_or_else(|| {
+                let name = &replay.state.export.region;
+                let detail = format!(
+                    "the export of {name} may be older than the others, because no signature \
+                     shows their order; export again. {}",
+                    finding.detail
+                );
+                Finding::unattributed(FindingKind::Rollback, detail)
+            });
         }
         Ok(())
     }
 
-    /// Returns whether the nonce of the statement of `origin` is a hash over each other region's
-    /// blocks up to its `start_height`, which therefore existed before.
-    fn is_signed_after_starts(&self, origin: &RegionReplay) -> io::Result<bool> {
+    /// Returns a rollback of `origin` whose head was recorded before `origin` signed its statement.
+    /// Only the order with that recorder matters; an omitted region's copy has no provable order.
+    fn find_proven_rollback(&self, origin: &RegionReplay) -> io::Result<Option<Finding>> {
+        let region = origin.state.machine.region;
+        for recorder in self.regions {
+            if !self.is_signed_after_start(origin, recorder)? {
+                continue;
+            }
+            let checkpoints = recorder.spill.checkpoints.read_values::<(u64, Checkpoint)>();
+            let checkpoint_heads = checkpoints.filter_map(|record| {
+                let get_head = |(height, checkpoint): (u64, Checkpoint)| {
+                    Some((height, checkpoint.cut.0.get(region.index())?.clone()?))
+                };
+                record.map(get_head).transpose()
+            });
+            for record in recorder.spill.recorded_heads.read_values().chain(checkpoint_heads) {
+                let (height, certified) = record?;
+                if certified.head.region == region
+                    && certified.head.height() > origin.state.export.height
+                    && let Some(finding) =
+                        self.check_head(recorder.state.machine.region, height, &certified)?
+                    && finding.kind == FindingKind::Rollback
+                {
+                    return Ok(Some(finding));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the nonce of the statement of `origin` is a hash over the blocks of
+    /// `recorder` up to its `start_height`, which therefore existed before.
+    fn is_signed_after_start(
+        &self,
+        origin: &RegionReplay,
+        RegionReplay { state, spill, .. }: &RegionReplay,
+    ) -> io::Result<bool> {
         if origin.statement.statement.nonce != self.starts.create_challenge().compute_hash() {
             return Ok(false);
         }
-        for RegionReplay { state, spill, .. } in self.regions {
-            if state.machine.region == origin.state.machine.region {
-                continue;
-            }
-            let mut headers = Frontier::default();
-            for index in 0..state.export.start_height.min(state.export.height) {
-                headers.push(spill.read_block_hashes(index)?.header);
-            }
-            if !self.starts.contains_tree(headers.head()) {
-                return Ok(false);
-            }
+        let mut headers = Frontier::default();
+        for index in 0..state.export.start_height.min(state.export.height) {
+            headers.push(spill.read_block_hashes(index)?.header);
         }
-        Ok(true)
+        Ok(self.starts.contains_tree(headers.head()))
     }
 
     pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {

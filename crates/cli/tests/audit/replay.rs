@@ -767,3 +767,38 @@ fn extension_that_stops_before_its_manifest_keeps_the_proof_of_a_rollback() {
         servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "its chain ends before");
     }
 }
+
+/// The omitted region is replayed first in one case, and last in the other.
+#[test]
+fn omission_of_one_region_keeps_the_proof_of_the_rollback_of_another() {
+    for (omitted, name, expected) in
+        [(SG, "sg", ["fra rollback", "sg rollback"]), (VA, "va", ["fra rollback", "va rollback"])]
+    {
+        let mut chains = execute_rounds(8);
+        chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+        let servers = Servers::start(chains);
+        servers.run_audit(EXPORT).expect_success();
+        servers.serve_chains(&[execute_rounds(6).swap_remove(omitted.index())]);
+        for _ in 0..2 {
+            servers.run_audit(EXPORT).expect_findings(&[name], "rollback", "");
+            servers.run_audit(REPLAY).expect_mixed_findings(&expected);
+        }
+    }
+}
+
+/// `va` proves its order with `sg`, but has no later head of it. `fra` has one, without a proof.
+#[test]
+fn part_of_a_later_export_does_not_accuse_another_region_of_a_rollback() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(8));
+    servers.run_audit("export --cluster cluster.json --output later").expect_success();
+    std::fs::copy(servers.get_path("later/fra.blocks"), servers.get_path("export/fra.blocks"))
+        .unwrap();
+    let [mut manifest, mut later]: [Value; 2] = ["export/manifest.json", "later/manifest.json"]
+        .map(|name| zledger_config::read_json(&servers.get_path(name)).unwrap());
+    manifest["regions"][FRA.index()] = later["regions"][FRA.index()].take();
+    zledger_config::write_json(&servers.get_path("export/manifest.json"), &manifest).unwrap();
+    let run = servers.run_audit(REPLAY);
+    run.expect_mixed_findings(&["null rollback", "null rollback"]);
+}
