@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 
 use crate::Disk;
+use crate::disk::PHYSICAL_SECTOR_SIZE;
 use crate::error::FailureLatch;
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, encode_header, strip_checksum,
@@ -159,13 +160,14 @@ impl BlockFile {
         Ok(())
     }
 
-    /// Frees the disk space of the bytes before `offset`.
+    /// Frees the whole sectors before `offset`. To zero a part of a sector, the file system would
+    /// have to read it, and an unreadable one would then count as a failed write.
     pub fn discard_before(&self, offset: u64) -> io::Result<()> {
         let written_length = self.buffer.lock().get_start_offset();
-        match offset.min(written_length) {
-            0 => Ok(()),
-            end => self.file.deallocate(HEADER_SIZE..HEADER_SIZE + end),
-        }
+        let sector_size = PHYSICAL_SECTOR_SIZE as u64;
+        let start = HEADER_SIZE.next_multiple_of(sector_size);
+        let end = (HEADER_SIZE + offset.min(written_length)) / sector_size * sector_size;
+        if start < end { self.file.deallocate(start..end) } else { Ok(()) }
     }
 
     /// Writes everything appended so far, and returns the length that covers it.

@@ -135,6 +135,28 @@ fn buffer_is_bounded_and_discard_frees_real_space() {
     assert!(std::os::unix::fs::MetadataExt::blocks(&get_metadata()) * 512 < 2 << 20);
 }
 
+/// A device cannot change a part of an unreadable sector, and a failed write stops the replica.
+#[test]
+fn discard_changes_only_whole_sectors() {
+    let disk = MemoryDisk::new();
+    let records = RecordFile::open(share_disk(&disk), "records", 0, 1).unwrap();
+    (0..20).for_each(|_| records.append(&[7; 1000]).unwrap());
+    records.sync().unwrap();
+    let original = read_file(&disk, "records");
+    let mut zeroed_count = 0;
+    for index in 1..=20 {
+        records.discard_before(index).unwrap();
+        let actual = read_file(&disk, "records");
+        let changed =
+            actual.chunks(4096).zip(original.chunks(4096)).filter(|(new, old)| new != old);
+        let changed = Vec::from_iter(changed.map(|(new, _)| new));
+        assert!(changed.iter().all(|it| *it == [0; 4096]), "discard_before({index})");
+        zeroed_count = changed.len();
+        (index..20).for_each(|it| assert_eq!(records.read(it).unwrap(), [7; 1000][..]));
+    }
+    assert_eq!(zeroed_count, 3);
+}
+
 #[test]
 fn records_stay_readable_during_concurrent_syncs() {
     const RECORD_COUNT: u64 = 30_000;
