@@ -3,10 +3,15 @@
 groups:
   - name: zledger
     rules:
+      # A removed or prepared host is never ready, and can have the size of another member set.
+      - record: region:zledger_quorum_size:max
+        expr: |
+          max by (region) (zledger_quorum_size and on (region, replica) zledger_ready == 1)
+          or max by (region) (zledger_quorum_size)
       # A region of which no replica answers keeps a negative margin for a day.
       - record: region:zledger_quorum_margin:sum
         expr: |
-          sum by (region) (zledger_ready) - max by (region) (zledger_quorum_size)
+          sum by (region) (zledger_ready) - region:zledger_quorum_size:max
           or -max by (region) (last_over_time(zledger_quorum_size[1d]))
 
       # Links are read from the leader, because a follower that is cut off reports an old state.
@@ -51,7 +56,7 @@ groups:
 
       - alert: ZledgerQuorumMarginZero
         expr: >-
-          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) zledger_quorum_size > 1
+          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) region:zledger_quorum_size:max > 1
         for: 2m
         labels: { severity: page }
         annotations:

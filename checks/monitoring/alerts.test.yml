@@ -3,6 +3,43 @@ rule_files: [../../deploy/alerts.yml]
 evaluation_interval: 1m
 
 tests:
+  # sg has shrunk from 5 to 3 members, and fra from 3 to 1. va has grown from 3 to 5.
+  - name: the quorum size of a removed or prepared host does not count
+    interval: 1m
+    input_series:
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1x20 }
+      - { series: 'zledger_ready{region="sg",replica="2"}', values: 1x9 0x10 }
+      - { series: 'zledger_ready{region="sg",replica="3"}', values: 0x20 }
+      - { series: 'zledger_quorum_size{region="sg",replica="0"}', values: 2x20 }
+      - { series: 'zledger_quorum_size{region="sg",replica="3"}', values: 3x20 }
+      - { series: 'zledger_ready{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="fra",replica="1"}', values: 0x20 }
+      - { series: 'zledger_head_age_seconds{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_quorum_size{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_quorum_size{region="fra",replica="1"}', values: 2x20 }
+      - { series: 'zledger_ready{region="va",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="1"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="2"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="3"}', values: 1x9 0x10 }
+      - { series: 'zledger_ready{region="va",replica="5"}', values: 0x20 }
+      - { series: 'zledger_quorum_size{region="va",replica="0"}', values: 3x20 }
+      - { series: 'zledger_quorum_size{region="va",replica="5"}', values: 2x20 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: ZledgerQuorumMarginZero }
+      - { eval_time: 15m, alertname: ZledgerQuorumLost }
+      - eval_time: 15m
+        alertname: ZledgerQuorumMarginZero
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: One more failure stops the writes of sg
+              runbook: docs/runbook.md#zledgerquorummarginzero
+          - exp_labels: { severity: page, region: va }
+            exp_annotations:
+              summary: One more failure stops the writes of va
+              runbook: docs/runbook.md#zledgerquorummarginzero
+
   - name: the margin falls to zero, then below, and stays there when the last replica disappears
     interval: 1m
     input_series:

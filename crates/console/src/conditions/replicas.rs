@@ -30,7 +30,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: MAX_HEAD_AGE_SECONDS,
         expression: "(region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 \
             and on (region) (zledger_head_age_seconds <= THRESHOLD and zledger_ready == 1)) \
-            and on (region) zledger_quorum_size > 1",
+            and on (region) region:zledger_quorum_size:max > 1",
         delay: "2m",
         summary: "One more failure stops the writes of {{ $labels.region }}",
         check: Check::Region(|name, summary, _| {
