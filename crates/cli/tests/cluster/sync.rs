@@ -212,6 +212,14 @@ fn systemd_unit_does_not_restart_after_a_disk_failure() {
     assert!(unit.lines().any(|line| line == expected_line));
 }
 
+/// By default, systemd stops restarting a unit that has started 5 times in 10 s.
+#[test]
+fn systemd_unit_has_no_start_limit() {
+    let unit = include_str!("../../../../deploy/zledger.service");
+    let (unit_section, _) = unit.split_once("[Service]").unwrap();
+    assert!(unit_section.lines().any(|line| line == "StartLimitIntervalSec=0"));
+}
+
 /// Heartbeats need no disk, so each replica keeps its leader.
 #[tokio::test]
 async fn region_whose_syncs_hang_is_not_ready() {
