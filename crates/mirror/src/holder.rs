@@ -247,6 +247,10 @@ impl Holder {
         is_due.then(|| self.sent_status.insert((status, now_ms)).0.clone())
     }
 
+    pub fn take_damage(&mut self) -> Vec<String> {
+        self.store.take_damage()
+    }
+
     pub fn has_background_work(&self) -> bool {
         self.scans.iter().any(Option::is_some) || self.store.has_large_merge()
     }

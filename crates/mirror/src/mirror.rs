@@ -232,6 +232,11 @@ impl Mirror {
         Ok(outputs)
     }
 
+    /// Returns the error of each layer that was discarded as damaged since the previous call.
+    pub fn take_damage(&mut self) -> Vec<String> {
+        self.holder.as_mut().map_or_else(Vec::new, Holder::take_damage)
+    }
+
     /// Returns whether a scan or a large merge is in progress or waiting.
     pub fn has_background_work(&self) -> bool {
         self.leader.as_ref().is_some_and(Leader::has_background_work)

@@ -13,7 +13,7 @@ mod merge;
 use std::io;
 use std::sync::Arc;
 
-use zledger_storage::Disk;
+use zledger_storage::{Disk, is_damage};
 use zledger_types::{Hash, ProtocolVersion};
 
 use self::contents::PinnedCheckpoint;
@@ -45,6 +45,8 @@ pub struct Store {
     heights: Vec<u64>,
     merge: Option<Merge>,
     is_dirty: bool,
+    /// The error of each layer that was discarded since [`Self::take_damage`].
+    damage: Vec<String>,
 }
 
 impl Store {
@@ -65,12 +67,14 @@ impl Store {
             is_legacy: manifest.owner != config.directory_id
                 && config.genesis.protocol_version() < ProtocolVersion::V3,
         };
+        let mut damage = Vec::new();
         for (origin, descriptors) in manifest.layers.into_iter().enumerate() {
             let layers = descriptors.into_iter().map_while(|descriptor| {
                 Layer::open(&files, descriptor)
-                    .inspect_err(
-                        |error| tracing::warn!(%error, origin, "discarding a mirror layer"),
-                    )
+                    .inspect_err(|error| {
+                        tracing::warn!(%error, origin, "discarding a mirror layer");
+                        damage.extend(is_damage(error).then(|| error.to_string()));
+                    })
                     .ok()
             });
             contents.layers[origin] = layers.map(Arc::new).collect();
@@ -89,7 +93,12 @@ impl Store {
             contents,
             merge: None,
             is_dirty: true,
+            damage,
         })
+    }
+
+    pub fn take_damage(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.damage)
     }
 
     /// See [`Contents::is_legacy`].
@@ -264,6 +273,7 @@ impl Store {
     pub fn discard_damaged_layers(&mut self) {
         for origin in 0..self.heights.len() {
             if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_damaged()) {
+                self.damage.extend(self.contents.layers[origin][index].get_damage().cloned());
                 self.contents.truncate(origin, index);
                 self.heights[origin] = self.contents.get_top_height(origin);
                 self.merge = None;

@@ -98,6 +98,9 @@ impl Actor for MirrorHost {
                 }
             }
         }
+        for cause in self.mirror.take_damage() {
+            self.context.health.count_damage(cause)?;
+        }
         self.context.is_updating_mirror.store(self.mirror.has_background_work(), Ordering::Relaxed);
         *self.context.uncopied_origins.lock() = self.mirror.list_uncopied_origins(now);
         Ok(Some(now.monotonic_us + TICK_US))

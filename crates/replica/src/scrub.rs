@@ -240,11 +240,8 @@ impl Scrub {
                     result => result,
                 }
             }
-            Stage::Mirror(cursor) => match context.mirror.verify_next(cursor) {
-                // The mirror discards and rebuilds the layer by itself.
-                Err(error) => context.health.count_damage(error.to_string()).map(|()| None),
-                result => result,
-            },
+            // The mirror reports, discards and rebuilds a damaged layer by itself.
+            Stage::Mirror(cursor) => Ok(context.mirror.verify_next(cursor).unwrap_or(None)),
             Stage::Headers => {
                 context.health.repair_identity()?;
                 history.files.names.iter().try_for_each(|name| verify_header(&**disk, name))?;

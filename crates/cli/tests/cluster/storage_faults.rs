@@ -152,6 +152,35 @@ async fn scrub_repairs_flipped_bits_on_every_running_replica() {
 }
 
 #[tokio::test]
+async fn mirror_damage_that_a_start_finds_is_counted() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("fra:1:1", 10).await;
+    let (replica, account) = (ReplicaName::new("sg", 0), "fra:1:1".into());
+    wait_until("sg has mirrored the account", async || {
+        cluster.get_owner("fra:1:1").get_account_via("sg", &account).await.is_ok()
+    })
+    .await;
+    let replicas = std::slice::from_ref(&replica);
+    cluster.kill_replicas(replicas).await;
+    cluster.restart_replicas(replicas).await;
+    wait_for_status(&cluster, &replica, |status| status.ready && status.storage.damage_count == 0)
+        .await;
+
+    cluster.kill_replicas(replicas).await;
+    for entry in fs::read_dir(cluster.load_config(&replica).data_directory).unwrap() {
+        let entry = entry.unwrap();
+        if entry.file_name().to_string_lossy().starts_with("mirror-data-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.restart_replicas(replicas).await;
+    wait_for_status(&cluster, &replica, |status| {
+        status.storage.last_damage.as_ref().is_some_and(|it| it.contains("mirror-data-"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn low_disk_space_refuses_only_cross_region_transfers() {
     let cluster = TestCluster::start_with_options(&["sg", "fra"], 1, |options| {
         options.min_available_bytes = Some(1 << 62);

@@ -1,8 +1,7 @@
 //! Layers: immutable sets of accounts, with their values at one height.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use zledger_types::{Account, AccountId};
@@ -36,7 +35,8 @@ pub struct Layer {
     pub descriptor: LayerDescriptor,
     pub runs: Vec<Run>,
     file: Arc<DataFile>,
-    is_damaged: AtomicBool,
+    /// The first read error.
+    damage: OnceLock<String>,
 }
 
 impl Layer {
@@ -44,7 +44,7 @@ impl Layer {
         let file = files.get_file(descriptor.file_id)?;
         let runs = postcard::from_bytes_exact(&file.read(descriptor.index)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.to_string()))?;
-        Ok(Self { descriptor, runs, file, is_damaged: false.into() })
+        Ok(Self { descriptor, runs, file, damage: OnceLock::new() })
     }
 
     pub fn height(&self) -> u64 {
@@ -52,12 +52,16 @@ impl Layer {
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Relaxed)
+        self.get_damage().is_some()
+    }
+
+    pub fn get_damage(&self) -> Option<&String> {
+        self.damage.get()
     }
 
     /// Records a read error, so that the holder discards the layer.
     pub fn mark_damaged(&self, error: &io::Error) {
-        if !self.is_damaged.swap(true, Relaxed) {
+        if self.damage.set(error.to_string()).is_ok() {
             tracing::warn!(%error, height = self.height(), "a mirror layer is damaged");
         }
     }
@@ -125,6 +129,6 @@ impl LayerWriter {
         postcard::to_extend(&runs, &mut encoded_index).expect("runs have known lengths");
         let index = file.append([&encoded_index[..]].into_iter())?[0];
         let descriptor = LayerDescriptor { height, account_count, file_id: file.id, index };
-        Ok(Layer { descriptor, runs, file, is_damaged: false.into() })
+        Ok(Layer { descriptor, runs, file, damage: OnceLock::new() })
     }
 }

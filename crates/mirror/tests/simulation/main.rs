@@ -211,6 +211,10 @@ fn surviving_minority_serves_a_cut_off_region_while_the_others_stay_current() {
     cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
 }
 
+fn take_damage(cluster: &mut Cluster, replica_index: usize) -> Vec<String> {
+    cluster.regions[0].replicas[replica_index].process.as_mut().unwrap().0.take_damage()
+}
+
 #[test]
 fn damaged_page_is_detected_and_rebuilt() {
     let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
@@ -220,6 +224,8 @@ fn damaged_page_is_detected_and_rebuilt() {
     }
     assert!(!(0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
     cluster.run_until_current(10_000, &[0]);
+    assert!(take_damage(&mut cluster, 1)[0].contains("mirror-data-"));
+    assert!(take_damage(&mut cluster, 0).is_empty() && take_damage(&mut cluster, 1).is_empty());
     assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
 }
 
@@ -248,6 +254,7 @@ fn scrub_finds_a_damaged_page_that_nobody_reads() {
     }
     run_scrub(&cluster).unwrap_err();
     cluster.run_for(100);
+    assert!(take_damage(&mut cluster, 1)[0].contains("mirror-data-"));
     cluster.run_until_current(10_000, &[0]);
     assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
 }
