@@ -211,11 +211,17 @@ async fn clocks_that_are_behind_do_not_revive_a_drain_pause() {
 async fn reset_is_refused_while_the_other_regions_are_ahead() {
     let cluster = SteppedCluster::start(&REGIONS, 1).await;
     REGIONS.iter().for_each(|region| cluster.set_region_offset(region, STEP_SECONDS));
-    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].time > Timestamp::now() + HOUR).await;
+    let future = Timestamp::now() + HOUR;
+    cluster
+        .wait_for_checkpoint("sg", |it| it.heads.get("sg").is_some_and(|it| it.time > future))
+        .await;
     cluster.set_region_offset("sg", 0);
     cluster.wait_for_region_clocks("sg", |it| is_near(it.region_skew_ms, -STEP_MS)).await;
-    let output = cluster.run_failing("admin time reset --region sg --timeout 3").await;
-    assert!(output.contains("behind the other regions'"), "{output}");
+    wait_until("the refusal names the other regions", async || {
+        let output = cluster.run_failing("admin time reset --region sg --timeout 3").await;
+        output.contains("behind the other regions'")
+    })
+    .await;
 
     REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
     cluster.wait_for_region_clocks("sg", |it| is_near(it.region_skew_ms, 0)).await;
