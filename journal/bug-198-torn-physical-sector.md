@@ -45,7 +45,8 @@ that hits too many voters, nothing is lost, but the region waits for attestation
 **Tests.** `devices::destroyed_physical_sector_of_every_voter_loses_nothing`, which was expected to fail before,
 and `power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing`. The storage crate's
 `destroyed_sectors` module. With real processes,
-`destroyed_last_physical_sector_of_every_voter_needs_no_operator`. One power loss in eight of the simulator
+`destroyed_last_physical_sector_of_every_voter_needs_no_operator`. That one was later run without `restore_tail`, and
+failed: no replica was ready in time. It passes if only the start omits the call, because the repair makes it too. One power loss in eight of the simulator
 destroys a physical sector in each file that has unsynced writes.
 
 **Cost.** A commit has two writes instead of one, and still one sync. The copy has the batch's size plus 2 KiB on

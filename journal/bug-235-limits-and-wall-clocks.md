@@ -17,6 +17,7 @@ The finder's script still exits with 1 for the drain pause, because it does not 
 during a catch-up. While ledger time stands still, new blocks are charged at once and replayed ones not at all. A drain
 limit that ledger time has passed stays ended. The tests are `catch_up_after_a_replay_…`,
 `bank_limit_holds_while_the_time_is_paused_…` and `clocks_that_are_behind_do_not_revive_a_drain_pause`.
+The last one was later run with the gateway ignoring ledger time, and failed: its transfer stayed held.
 
 **Cost.** No drain limit can be set while no majority of the clocks agrees. While ledger time stands still, only the leader
 enforces rates, so a new leader allows one more burst. A third test had shown followers that caught up with such a period to refuse a bank.
