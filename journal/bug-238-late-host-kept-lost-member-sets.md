@@ -49,5 +49,17 @@ its own set of the lost one's number, and refuses the host, so an election after
 now keeps each key's signature of the certificate, and a proof adds that of the key which the executed member set lists.
 The host then votes like any replica that has lost its key. Verifiers are unchanged, so no set of a fork counts.
 `host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_change` fails without it. The record has one more
-field, which earlier releases ignore. The signature is of no use once the certificate is renewed, and does not fit in the
-proof while the host has two keys. The host then needs its rotation, as one whose key and record are lost does.
+field, which earlier releases ignore.
+
+**Fourth fix.** An independent test of the third rotated the key once before the backup, and started the host on an
+empty disk. Its executed set was the trust root's, so it offered the wrong signature, and could execute nothing while it
+was refused. A host with two keys had no room for any. A proof now has up to 8 signatures: after those above, the other
+recorded ones, newest first. The encoding is unchanged, and 0.2.0 checks the first two. A refused proof costs up to four
+times the verifications. `host_with_an_empty_disk_votes_after_a_restore_lost_its_second_rotation` and
+`host_with_two_keys_catches_up_after_a_restore_lost_its_rotation` fail without it.
+
+**Still open after it.** The listed key is erased, so it cannot sign a renewed certificate. The host's present key is
+endorsed only by a set that the region gave up. Accepting that would admit every host of a fork, and keeping erased keys
+would defeat the rotation. The host needs `rotate-key`, as one whose key and record are lost does.
+`host_with_a_renewed_certificate_catches_up_after_a_restore_lost_its_rotation` is expected to fail. By the bound of 8, the
+same holds for an empty disk after more than five lost rotations of one host; that was not run.

@@ -61,11 +61,12 @@ impl Authenticator {
         let proof = ReplicaProof::new(&Vec::from_iter(signers), &self.certificate, sets);
         // After a restore that lost a rotation, the region lists an erased key.
         let member = membership.get_current().members.get(&self.signer.replica);
-        let executed_signature = (record.signatures_by_key.into_iter())
-            .find_map(|(key, signature)| (key == member?.key).then_some(signature));
-        proof
-            .with_signature(record.certificate_signature)
-            .with_signature(executed_signature)
+        let executed_signature = (record.signatures_by_key.iter())
+            .find_map(|&(key, signature)| (key == member?.key).then_some(signature));
+        // An empty disk has not executed the set that lists it, so the other keys follow, newest first.
+        let other_signatures = record.signatures_by_key.iter().rev().map(|&(_, it)| Some(it));
+        ([record.certificate_signature, executed_signature].into_iter().chain(other_signatures))
+            .fold(proof, ReplicaProof::with_signature)
             .encode()
     }
 

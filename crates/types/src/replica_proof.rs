@@ -16,7 +16,9 @@ use crate::{
 };
 
 /// A replica has two keys during a rotation.
-const MAX_SIGNATURE_COUNT: usize = 2;
+const MAX_KEY_COUNT: usize = 2;
+/// Includes the recorded signatures of erased keys. A verifier of 0.2.0 checks only the first two.
+const MAX_SIGNATURE_COUNT: usize = 8;
 
 /// The signed value.
 #[derive(Serialize)]
@@ -70,7 +72,7 @@ pub enum Listing {
 impl ReplicaProof {
     /// Signs the DER-encoded `certificate` with each of one replica's `signers`, oldest first.
     pub fn new(signers: &[Signer], certificate: &[u8], sets: Vec<Arc<EndorsedMemberSet>>) -> Self {
-        let newest = &signers[signers.len().saturating_sub(MAX_SIGNATURE_COUNT)..];
+        let newest = &signers[signers.len().saturating_sub(MAX_KEY_COUNT)..];
         let signatures = newest.iter().map(|signer| Self::sign_certificate(signer, certificate));
         Self { signatures: signatures.collect(), sets }
     }

@@ -4,13 +4,14 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tokio::net::TcpSocket;
-use zledger_config::{ClusterFile, ListingRecord};
+use zledger_config::{CertificateAuthority, ClusterFile, ListingRecord, layout};
 use zledger_testbed::ReplicaName;
 
 use super::surviving_disks::{attest_disks, block_start};
 use super::{
     assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
 };
+use crate::storage_faults::run_server_command;
 use crate::support::{TIMEOUT, TestCluster, run_command, wait_until};
 
 /// Writes `edited.json`, a cluster file whose only replica of `sg` has `url`.
@@ -187,6 +188,14 @@ async fn lose_member_sets(
     let cluster =
         TestCluster::start_with_options(&["sg"], 3, |options| options.topology.spare_count = 2)
             .await;
+    lose_later_member_sets(cluster, commands, are_records_kept).await
+}
+
+async fn lose_later_member_sets(
+    cluster: TestCluster,
+    commands: &[&str],
+    are_records_kept: bool,
+) -> (TestCluster, Vec<ReplicaName>) {
     let mut replicas: Vec<_> = (0..5).map(|index| ReplicaName::new("sg", index)).collect();
     back_up(&cluster).await;
     for (command, spare) in commands.iter().zip(&replicas[3..]) {
@@ -273,6 +282,71 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_ch
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
     cluster.run_json("admin rotate-key sg 0").await;
     cluster.controller.wait_until_ready(&replicas[0], TIMEOUT).await.unwrap();
+}
+
+/// Loses the second rotation of replica 0, and commits another set of that number while it is down.
+async fn lose_second_rotation() -> (TestCluster, Vec<ReplicaName>) {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.topology.spare_count = 2)
+            .await;
+    cluster.run_json("admin rotate-key sg 0").await;
+    let (cluster, replicas) = lose_later_member_sets(cluster, &["rotate-key sg 0"], true).await;
+    cluster.run_json("admin rotate-key sg 1").await;
+    wait_until("the other hosts have recorded the change", async || {
+        replicas[1..].iter().all(|it| count_recorded_sets(&cluster, it) == 2)
+    })
+    .await;
+    cluster.open_account("sg:1:2", 8).await;
+    (cluster, replicas)
+}
+
+/// Starts `replica`, and waits until it has executed what the region has committed.
+async fn start_and_catch_up(cluster: &TestCluster, replica: &ReplicaName) {
+    let height = cluster.get_newest_status("sg").await.height;
+    cluster.controller.restart(replica).await.unwrap();
+    wait_until("the host has caught up", async || {
+        cluster.get_replica_status(replica).await.is_some_and(|it| it.height >= height)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn host_with_an_empty_disk_votes_after_a_restore_lost_its_second_rotation() {
+    let (cluster, replicas) = lose_second_rotation().await;
+    erase_disk(&cluster, &replicas[0]);
+    let output = run_server_command(&cluster, &replicas[0], &["--format", "replacement"]);
+    assert!(output.status.success(), "{output:?}");
+    start_and_catch_up(&cluster, &replicas[0]).await;
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        cluster.remove_marker(replica);
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
+}
+
+#[tokio::test]
+async fn host_with_two_keys_catches_up_after_a_restore_lost_its_rotation() {
+    let (cluster, replicas) = lose_second_rotation().await;
+    // An interrupted rotation leaves such a file.
+    let config = cluster.load_config(&replicas[0]);
+    let keys = [config.load_signing_key().unwrap(), zledger_config::generate_signing_key()];
+    zledger_config::save_signing_keys(&config.signing_key, &keys).unwrap();
+    start_and_catch_up(&cluster, &replicas[0]).await;
+}
+
+/// A known issue. The key that the region lists is erased, and has not signed the new certificate.
+#[tokio::test]
+#[should_panic(expected = "the host has caught up")]
+async fn host_with_a_renewed_certificate_catches_up_after_a_restore_lost_its_rotation() {
+    let (cluster, replicas) = lose_second_rotation().await;
+    let credential = cluster.get_replica_files(&replicas[0]).credential;
+    for path in [&credential.certificate, &credential.key] {
+        std::fs::remove_file(path).unwrap();
+    }
+    let authority = CertificateAuthority::load(&layout::get_authority(cluster.get_directory()), 30);
+    authority.unwrap().issue_replica("sg", 0, &["127.0.0.1"], &credential).unwrap();
+    start_and_catch_up(&cluster, &replicas[0]).await;
 }
 
 async fn assert_service_beside_lost_removals(are_records_kept: bool) {
