@@ -17,3 +17,10 @@ second restarts a replica whose start is blocked, and fills no disk.
 
 **Cost and limits.** An attested restore waits 10 s longer after such a host is stopped. A replica that exits at its
 start, as with a certificate that had expired before, is down, and an attestation gives up its blocks.
+
+**A regression, still open.** An independent test put a dead host behind a proxy that closes each connection after 3 s.
+The attested replicas then wait for it until the proxy is stopped. Before, they elected a leader in the gap between two
+dials. No safe fix exists: a paused replica behind a proxy with a timeout of 3 s sends the same bytes at the same times,
+and may have the only copy of a transfer. The fix stays, because the old bug lost data and this one costs time.
+`waiting_for` and the manual now name the proxy. `attested_majority_overrides_a_host_that_is_down_behind_a_slow_proxy` is
+expected to fail, after it has checked that stopping the proxy ends the wait.

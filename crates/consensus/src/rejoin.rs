@@ -146,7 +146,8 @@ impl fmt::Display for RejoinWait {
                 formatter,
                 "waiting for the running replicas {:?} to report the end of their logs, which the \
                  restored one may lack; if one is under repair, quarantined or refused, stop them \
-                 all, and repeat the restore with every disk (docs/backup.md, Restoring a region)",
+                 all, and repeat the restore with every disk; if one is down, stop any proxy at \
+                 its peer_address (docs/backup.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::Fork(members) => write!(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::net::TcpListener;
 use zledger_config::{CertificateAuthority, layout};
 use zledger_testbed::ReplicaName;
 
@@ -390,4 +391,29 @@ async fn attested_majority_does_not_override_a_host_whose_certificate_has_expire
     }
     attest_beside_running_host(&cluster, &replicas).await;
     assert_leaderless(&cluster, &replicas[1..]).await;
+}
+
+/// A known issue. A paused replica behind this proxy would look the same.
+#[tokio::test]
+#[should_panic(expected = "the restore waited until the proxy stopped")]
+async fn attested_majority_overrides_a_host_that_is_down_behind_a_slow_proxy() {
+    let (cluster, replicas) = stop_region(3).await;
+    cluster.run_json(CHECK).await;
+    let listener = TcpListener::bind(cluster.load_config(&replicas[0]).peer_address).await.unwrap();
+    let proxy = tokio::spawn(async move {
+        loop {
+            let connection = listener.accept().await.unwrap();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                drop(connection);
+            });
+        }
+    });
+    attest_beside_running_host(&cluster, &replicas).await;
+    // This exceeds the 10 s for which a stopped replica counts as running.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let status = cluster.get_replica_status(&replicas[1]).await.unwrap();
+    proxy.abort();
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+    assert!(status.leader.is_some(), "the restore waited until the proxy stopped");
 }
