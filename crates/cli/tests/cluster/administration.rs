@@ -69,6 +69,31 @@ async fn slow_drain_advances_within_its_limit_across_leader_changes() {
     .await;
 }
 
+/// A known issue. A full parcel needs the allowance of 64 s, and no snapshot has the idle time.
+#[tokio::test]
+#[should_panic(expected = "a full parcel is credited")]
+async fn slow_drain_advances_across_restarts_from_newer_snapshots() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.open_account("fra:2:2", 1_000_000).await;
+    cluster.run_json("admin drain pause --from sg").await;
+    let requests = Vec::from_iter((0..1000).map(|_| build_transfer("sg:1:1", "fra:2:1", 1)));
+    cluster.get_owner("sg:1:1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    cluster.run_json("admin drain slow 4 --from sg").await;
+    wait_until("a full parcel is credited", async || {
+        let height = cluster.get_newest_status("fra").await.height;
+        wait_until("fra has a newer snapshot", async || {
+            cluster.settle_transfer("fra:2:2", "sg:1:1", 1).await;
+            cluster.has_snapshots("fra", height + 1)
+        })
+        .await;
+        cluster.restart_replicas(&[ReplicaName::new("fra", 0)]).await;
+        cluster.get_balances("fra:2:1").await.0 >= 256
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn repeated_command_completes_an_unreachable_region_and_changes_nothing_twice() {
     let cluster = TestCluster::start(&REGIONS, 1).await;
