@@ -10,6 +10,7 @@ killed between the reservations of two regions was refused with `--resume`, and 
 **Fix.** Only a file with a recorded row is known to continue an import, and is compared whatever its references are. In any other
 file, a row matches only if a spreadsheet can have converted the reference: both are numbers, dates or formulas, in different
 notations, and are not two dates or two formulas.
+That rule was later inverted: see bug 284.
 
 **Test.** `new_files_with_recurring_amounts_are_paid_with_resume`.
 

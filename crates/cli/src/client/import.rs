@@ -15,6 +15,7 @@ mod label_spellings;
 mod labels;
 mod markers;
 mod misreadings;
+mod notations;
 mod receipts;
 mod repertoires;
 mod replacements;

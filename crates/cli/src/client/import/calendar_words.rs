@@ -19,18 +19,27 @@ const ABBREVIATION_LENGTHS: [usize; 2] = [3, 4];
 /// The words of long date formats that are no field, as in `1 de marzo de 2027`.
 const LITERAL_WORDS: [&str; 9] = ["de", "del", "den", "feira", "r", "roku", "г", "года", "р"];
 
-/// By the folded word: the index of each locale that has it, with the month's number there.
-static MONTHS: LazyLock<HashMap<String, BTreeSet<(usize, u32)>>> = LazyLock::new(|| {
-    let mut months = HashMap::<_, BTreeSet<_>>::new();
+#[derive(Default)]
+struct MonthWord {
+    /// The index of each locale that has the word, with the month's number there.
+    meanings: BTreeSet<(usize, u32)>,
+    /// The indexes of the locales in which it is a name, and not only a prefix of one.
+    name_locales: BTreeSet<usize>,
+}
+
+/// By the folded word.
+static MONTHS: LazyLock<HashMap<String, MonthWord>> = LazyLock::new(|| {
+    let mut months = HashMap::<_, MonthWord>::new();
     for (locale_index, locale) in list_locales().enumerate() {
         for (name, number) in list_month_names(locale).flat_map(|names| names.iter().zip(1..)) {
             // A name can start with a preposition, as in `de març`.
             let name = fold_text(name.trim().rsplit(' ').next().unwrap_or(name));
+            months.entry(name.clone()).or_default().name_locales.insert(locale_index);
             let prefixes = ABBREVIATION_LENGTHS.map(|length| name.chars().take(length).collect());
             // Spreadsheets abbreviate `März` differently from the locale data.
             let alias = (name == "marz").then(|| "mrz".to_owned());
             for word in prefixes.into_iter().chain(alias).chain([name]) {
-                months.entry(word).or_default().insert((locale_index, number));
+                months.entry(word).or_default().meanings.insert((locale_index, number));
             }
         }
     }
@@ -60,17 +69,17 @@ fn list_month_names(locale: Locale) -> impl Iterator<Item = &'static [&'static s
 
 /// Returns the numbers of the months that the folded `word` names in any language.
 pub fn list_months(word: &str) -> BTreeSet<u32> {
-    MONTHS.get(word).into_iter().flatten().map(|&(_, number)| number).collect()
+    MONTHS.get(word).into_iter().flat_map(|it| &it.meanings).map(|&(_, number)| number).collect()
 }
 
-/// Returns whether the folded words can name one month. If a language has both, no translation counts,
-/// because `listopad` is November in Polish and October in Croatian.
+/// Returns whether the folded words can name one month. If both are names in one language, no translation
+/// counts, because `listopad` is November in Polish and October in Croatian.
 pub fn can_be_same_month(left: &str, right: &str) -> bool {
     let Some((left, right)) = MONTHS.get(left).zip(MONTHS.get(right)) else { return false };
-    let mut pairs = left.iter().flat_map(|left| right.iter().map(move |right| (left, right)));
-    match pairs.clone().any(|(left, right)| left.0 == right.0) {
-        true => !left.is_disjoint(right),
-        false => pairs.any(|(left, right)| left.1 == right.1),
+    if left.name_locales.is_disjoint(&right.name_locales) {
+        left.meanings.iter().any(|left| right.meanings.iter().any(|right| left.1 == right.1))
+    } else {
+        !left.meanings.is_disjoint(&right.meanings)
     }
 }
 

@@ -139,6 +139,10 @@ impl CellDate {
         lengths.map(|length| self.time[..length].to_owned())
     }
 
+    pub fn has_word(&self) -> bool {
+        !self.word.is_empty()
+    }
+
     /// Returns whether the words are equal, or can name one month.
     pub fn has_same_word(&self, other: &Self) -> bool {
         self.word == other.word || can_be_same_month(&self.word, &other.word)
@@ -197,54 +201,8 @@ impl CellDate {
     }
 }
 
-/// The form of a reference that a spreadsheet reads as a value or a formula, or writes for one. It saves
-/// any other text unchanged.
-#[derive(PartialEq, Eq, Hash)]
-pub struct CellShape {
-    /// The reference with `0` for each run of digits.
-    pattern: String,
-    kind: CellKind,
-}
-
-#[derive(PartialEq, Eq, Hash)]
-enum CellKind {
-    Date,
-    Formula,
-    /// A number in any notation, or the error of a formula.
-    Other,
-}
-
-impl CellShape {
-    pub fn parse(reference: &str) -> Option<Self> {
-        let text = reference.trim();
-        let is_date = |date: CellDate| date.word.is_empty() || !list_months(&date.word).is_empty();
-        let kind =
-            if normalize_decimal(text).is_none() && CellDate::parse(text).is_some_and(is_date) {
-                CellKind::Date
-            } else if (text.contains(char::is_numeric) && !text.contains(char::is_alphabetic))
-                || (text.starts_with('#') && text.ends_with(['!', '?']))
-            {
-                CellKind::Other
-            } else if text.starts_with(['=', '+', '-', '@']) {
-                CellKind::Formula
-            } else {
-                return None;
-            };
-        let characters = text.chars().map(|it| if it.is_ascii_digit() { '0' } else { it });
-        let mut characters = Vec::from_iter(characters);
-        characters.dedup_by(|left, right| (*left, *right) == ('0', '0'));
-        Some(Self { pattern: String::from_iter(characters), kind })
-    }
-
-    /// Returns false for two references of one pattern and for two dates, whose values can be compared,
-    /// and for two formulas, because a save writes the result.
-    pub fn can_be_conversion_of(&self, other: &Self) -> bool {
-        self.pattern != other.pattern && (self.kind != other.kind || self.kind == CellKind::Other)
-    }
-}
-
 /// Returns `text` without the time at its end, and [`CellDate::time`].
-fn split_time(text: &str) -> (&str, String) {
+pub fn split_time(text: &str) -> (&str, String) {
     let Some(captures) = text.contains(':').then(|| TIME_PATTERN.captures(text)).flatten() else {
         return (text, String::new());
     };

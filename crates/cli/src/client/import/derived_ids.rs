@@ -25,7 +25,7 @@ use super::{
     Rows,
     earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
     sender::{Lane, Sender},
-    similar_rows::SimilarRows,
+    similar_rows::{RoundedForms, SimilarRows},
     unchecked_rows::UncheckedRows,
 };
 
@@ -122,9 +122,10 @@ pub async fn check_rows_are_unchanged(
     let find_unchecked_row =
         |debit: &Debit| unchecked_rows.find_row(debit).filter(|_| !is_recorded(debit.id));
     let find_changed = async |_: &Lane, debits: &[Debit]| {
+        let neighbors = RoundedForms::from_debits(debits);
         Ok(debits.iter().filter(|it| !new_ids.contains(&it.id)).find_map(|debit| {
             let candidates = if is_recorded(debit.id) { &*distinct_rows } else { &*new_rows };
-            let similar_index = candidates.find_row(debit);
+            let similar_index = candidates.find_row_with_neighbors(debit, &neighbors);
             let index = similar_index.or_else(|| find_unchecked_row(debit))?;
             Some((rows.lines[index], debit.id, debit.time, similar_index.is_some()))
         }))

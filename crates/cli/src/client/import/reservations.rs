@@ -23,6 +23,7 @@ use super::{
     },
     sender::{Lane, lookup_sent_transfers},
     transfers::Arguments,
+    unchecked_rows::UncheckedHeights,
 };
 
 const RESERVATION_DOMAIN: &str = "zledger import reservation 1";
@@ -140,19 +141,22 @@ impl<'a> Reservations<'a> {
         Ok(self.find_sender(position).await?.is_some_and(|claim| claim.run_id != run_id))
     }
 
-    /// Returns the height from which a debit can be one of these rows in another form. It is 0 unless
-    /// a run has reserved exactly these rows, and so has passed the checks. After that only a later,
-    /// overlapping import counts, and the result is `None` if there is none.
-    pub async fn find_unchecked_height(&mut self) -> Result<Option<u64>> {
+    /// The heights are 0 unless a run has reserved exactly these rows, and so has passed the checks.
+    /// After that, any transfer can be a converted row, because an import with ids or a label records
+    /// no reservation. Edited rows count only from a later, overlapping reservation on.
+    pub async fn find_unchecked_heights(&mut self) -> Result<UncheckedHeights> {
         loop {
             let has_own_rows = |it: &Reservation| it.claim.file_digest == self.claim.file_digest;
             if let Some(index) = self.window.iter().rposition(has_own_rows) {
                 let mut later = self.window[index + 1..].iter();
                 let overlapping = later.find(|it| it.claim.may_overlap(&self.claim));
-                return Ok(overlapping.map(|it| it.position.height));
+                return Ok(UncheckedHeights {
+                    converted: self.window[index].position.height,
+                    edited: overlapping.map_or(u64::MAX, |it| it.position.height),
+                });
             }
             if !self.extend_window().await? {
-                return Ok(Some(0));
+                return Ok(UncheckedHeights::default());
             }
         }
     }

@@ -6,7 +6,7 @@
 //! character, and keeps the bytes that it can decode. A spreadsheet reformats dates and numbers.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     hash::{BuildHasher, RandomState},
     sync::OnceLock,
 };
@@ -77,6 +77,25 @@ impl ReferenceClass {
     }
 }
 
+/// What a spreadsheet would make of the numbers of over 15 digits in some references. It rounds all
+/// numbers of a file, so one that occurs beside an unrounded neighbor is exact.
+#[derive(Default)]
+pub struct RoundedForms(HashSet<(u64, String)>);
+
+impl RoundedForms {
+    /// Debits count as one file only if they are in one block.
+    pub fn from_debits(debits: &[Debit]) -> Self {
+        let mut forms = Self::default();
+        for debit in debits {
+            if let Some(decimal) = debit.reference.as_deref().and_then(normalize_decimal) {
+                let rounded = list_rounded_decimals(&decimal);
+                forms.0.extend(rounded.into_iter().map(|it| (debit.height, it)));
+            }
+        }
+        forms
+    }
+}
+
 /// An index of some of a file's rows.
 pub struct SimilarRows<'a> {
     rows: &'a [TransferRequest],
@@ -91,6 +110,8 @@ pub struct SimilarRows<'a> {
     misreadings: HashMap<usize, (Characters, Vec<Characters>)>,
     /// Those of every [`Key::Date`].
     date_formats: BTreeSet<Vec<Field>>,
+    /// Those of every [`Key::RoundedDecimal`]. A row with such a number is exact: see [`RoundedForms`].
+    rounded_decimals: HashSet<String>,
     /// Sorted by the two hashes.
     encoding_entries: Vec<EncodingEntry>,
     /// By the hash of each payment with many rows: an index of its `encoding_entries`.
@@ -115,6 +136,7 @@ impl<'a> SimilarRows<'a> {
         let (mut signatures, mut encoding_entries) =
             (vec![Signature::default(); rows.len()], Vec::new());
         let (mut misreadings, mut date_formats) = (HashMap::new(), BTreeSet::new());
+        let mut rounded_decimals = HashSet::new();
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
             let digits = list_digits(reference);
@@ -123,7 +145,9 @@ impl<'a> SimilarRows<'a> {
             let mut keys =
                 vec![Key::Folded(fold_reference(reference)), Key::Digits { digits, class }];
             if let Some(decimal) = normalize_decimal(reference) {
-                keys.extend(list_rounded_decimals(&decimal).into_iter().map(Key::RoundedDecimal));
+                let rounded = list_rounded_decimals(&decimal);
+                rounded_decimals.extend(rounded.iter().cloned());
+                keys.extend(rounded.into_iter().map(Key::RoundedDecimal));
                 keys.push(Key::Decimal(decimal));
             }
             if let Some(date) = CellDate::parse(reference) {
@@ -166,13 +190,18 @@ impl<'a> SimilarRows<'a> {
             signatures,
             misreadings,
             date_formats,
+            rounded_decimals,
             encoding_entries,
             window_indexes,
         }
     }
 
-    /// Returns the index of a row that can be `debit`.
-    pub fn find_row(&self, debit: &Debit) -> Option<usize> {
+    /// Returns the index of a row that can be `debit`. `neighbors` come from the debits of its page.
+    pub fn find_row_with_neighbors(
+        &self,
+        debit: &Debit,
+        neighbors: &RoundedForms,
+    ) -> Option<usize> {
         let payment: Payment = [&debit.payer, &debit.payee, &debit.amount];
         let reference = debit.reference.as_deref().unwrap_or("");
         let folded = fold_reference(reference);
@@ -184,15 +213,22 @@ impl<'a> SimilarRows<'a> {
         .or_else(|| self.find_same_bytes(payment, reference))
         .or_else(|| self.find_lossy_save(payment, reference))
         .or_else(|| self.find_lossy_misreading(payment, reference))
-        .or_else(|| self.find_decimal(payment, reference))
+        .or_else(|| self.find_decimal(payment, debit, neighbors))
         .or_else(|| self.find_date(payment, reference))
     }
 
-    fn find_decimal(&self, payment: Payment, reference: &str) -> Option<usize> {
-        let decimal = normalize_decimal(reference)?;
-        let rounded_keys = list_rounded_decimals(&decimal).into_iter().map(Key::Decimal);
-        let keys =
-            rounded_keys.chain([Key::RoundedDecimal(decimal.clone()), Key::Decimal(decimal)]);
+    fn find_decimal(
+        &self,
+        payment: Payment,
+        debit: &Debit,
+        neighbors: &RoundedForms,
+    ) -> Option<usize> {
+        let decimal = normalize_decimal(debit.reference.as_deref()?)?;
+        let mut rounded = list_rounded_decimals(&decimal);
+        rounded.retain(|it| !self.rounded_decimals.contains(it));
+        let is_exact = neighbors.0.contains(&(debit.height, decimal.clone()));
+        let unrounded_key = (!is_exact).then(|| Key::RoundedDecimal(decimal.clone()));
+        let keys = rounded.into_iter().chain([decimal]).map(Key::Decimal).chain(unrounded_key);
         keys.flat_map(|key| self.list_candidates(payment, key)).map(|(index, _)| index).next()
     }
 
@@ -348,7 +384,7 @@ fn list_digits(reference: &str) -> String {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use encoding_rs::{EUC_KR, GBK, SHIFT_JIS, WINDOWS_1251, WINDOWS_1252, WINDOWS_1253};
 
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -356,7 +392,13 @@ mod tests {
 
     use super::*;
 
-    fn create_row(reference: &str) -> TransferRequest {
+    impl SimilarRows<'_> {
+        fn find_row(&self, debit: &Debit) -> Option<usize> {
+            self.find_row_with_neighbors(debit, &RoundedForms::default())
+        }
+    }
+
+    pub fn create_row(reference: &str) -> TransferRequest {
         TransferRequest {
             id: Default::default(),
             debit_account: "sg:1:1".into(),
@@ -368,7 +410,7 @@ mod tests {
         }
     }
 
-    fn create_debit(reference: &str) -> Debit {
+    pub fn create_debit(reference: &str) -> Debit {
         Debit {
             id: Default::default(),
             time: Default::default(),
@@ -626,6 +668,7 @@ mod tests {
             ("January 2027", &["ene-27", "enero 2027"]),
             ("1 January 2027", &["01-gen-27"]),
             ("1 maart", &["1-mrt"]),
+            ("Mar 2027", &["maalis.27", "maaliskuu-27"]),
         ] {
             for saved in forms {
                 assert!(

@@ -90,10 +90,9 @@ impl<'a> UnlabeledImport<'a> {
         for reservations in &mut self.reservations {
             let indexes = reservations.lane.row_indexes.iter();
             let mut new_indexes = indexes.filter(|it| !recorded.contains_key(it)).peekable();
-            if new_indexes.peek().is_some()
-                && let Some(height) = reservations.find_unchecked_height().await?
-            {
-                new_indexes.for_each(|&it| unchecked.add_row(it, &self.rows.items[it], height));
+            if new_indexes.peek().is_some() {
+                let heights = reservations.find_unchecked_heights().await?;
+                new_indexes.for_each(|&it| unchecked.add_row(it, &self.rows.items[it], heights));
             }
         }
         Ok(unchecked)

@@ -72,11 +72,68 @@ async fn new_files_with_recurring_amounts_are_paid_with_resume() {
     for references in [
         ["R12", "Rent March", "39999", "2027-03-01", "March 2027", "2027/3", "- Fee March"],
         ["R838", "Rent April", "40000", "2027-04-01", "April 2027", "2027/4", "- Fee April"],
-        ["5f3a-R", "Rent May", "40001", "5/1/2027", "May-27", "2027/100", "- Fee May"],
+        ["5f3a-R", "Rent May", "40001", "2027-01-03", "May 2027", "2027/100", "- Fee May"],
     ] {
         assert_imported(&cluster, &Vec::from_iter((1..).zip(references)), &["--resume"]);
     }
     assert_eq!(cluster.get_balances("sg:2:1").await, (84, 0));
+}
+
+#[tokio::test]
+async fn resumed_file_is_refused_unless_its_references_prove_other_payments() {
+    let cluster = start_funded_cluster().await;
+    let pairs = [
+        ("MAR2027", "Mar-27"),
+        ("13/3/2027", "3/13/2027"),
+        ("2027-03-01 10:30:45.678", "3/1/2027 10:30:46"),
+        ("2027-03", "Thg3-27"),
+        ("-Rent", "Err:509"),
+        ("2027-03-01", "5/1/2027"),
+        ("March 2027", "May-27"),
+    ];
+    for (amount, (original, saved)) in (1..).zip(pairs) {
+        assert_imported(&cluster, &[(amount, original)], &[]);
+        let output = import_rows(&cluster, &[(amount, saved)], &["--resume"]);
+        assert!(!output.status.success(), "{original} is paid again as {saved}");
+        assert_failure(&output, "line 2 equals transfer");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (28, 0));
+    // The last two pairs are different dates, which need no option.
+    assert_imported(&cluster, &[(6, "5/1/2027"), (7, "May-27")], &[]);
+}
+
+#[tokio::test]
+async fn files_with_consecutive_references_of_16_digits_are_paid() {
+    let cluster = start_funded_cluster().await;
+    let import_range = |range: std::ops::Range<u64>, options| {
+        let references = Vec::from_iter(range.map(|it| (2027 * 10_u64.pow(12) + it).to_string()));
+        import_rows(&cluster, &Vec::from_iter(references.iter().map(|it| (1, &**it))), options)
+    };
+    for (range, options) in
+        [(1..18, &[][..]), (18..32, &[]), (32..41, &["--resume"]), (41..50, &[])]
+    {
+        let output = import_range(range, options);
+        assert!(output.status.success(), "{output:?}");
+    }
+    // Without an unrounded row in its file, 50 can be a rounded 49, and 60 a truncated 61.
+    assert_failure(&import_range(50..51, &[]), "line 2 equals transfer");
+    assert!(import_range(60..61, &[]).status.success());
+    assert_failure(&import_range(61..64, &[]), "line 2 equals transfer");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (50, 0));
+}
+
+#[tokio::test]
+async fn unchanged_file_does_not_pay_a_row_that_a_labeled_import_has_paid_in_another_notation() {
+    let cluster = start_funded_cluster().await;
+    let rows = format_two_batches("Fee", "1 1/2");
+    let file = create_file(format!("{},deadline\n{rows}", HEADER.trim_end()));
+    let path = file.path().to_str().unwrap();
+    interrupt_import(&cluster, path).await;
+    assert_imported(&cluster, &[(100, "1.5")], &["--label", "rest"]);
+    let output = cluster.run_command(&["transfer", "import", path, "--resume"]);
+    let balances = cluster.get_balances("sg:2:1").await;
+    assert_eq!(balances, (BATCH_SIZE + 100, 0), "the row is paid twice");
+    assert_failure(&output, "line 8194 equals transfer");
 }
 
 /// Runs an import of the file at `path` until it has paid its first batch and waits at a rate limit.
@@ -170,12 +227,13 @@ async fn file_whose_references_all_changed_is_not_paid_again_without_resume() {
         (10, "2027-03-01 10:30", "3/1/2027 10:30", "4/1/2027 10:30"),
         (100, "2027-03-01", "Monday, March 1, 2027", "Thursday, April 1, 2027"),
         (1000, "January 2027", "ene-27", "feb-27"),
+        (2, "Mar 2027", "maalis.27", "Nov 2027"),
     ] {
         assert_imported(&cluster, &[(amount, original)], &[]);
         assert_failure(&import_rows(&cluster, &[(amount, saved)], &[]), "line 2 equals transfer");
         assert_imported(&cluster, &[(amount, next)], &[]);
     }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (2222, 0));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2226, 0));
 }
 
 /// A known issue: the file equals one of further payments.
