@@ -191,6 +191,7 @@ impl<L: LogSource> Consensus<L> {
                 self.infer_log_end(sender);
             }
             Body::Attested => self.handle_attestation_notice(term),
+            Body::UncountedAttestation => self.handle_uncounted_attestation(sender),
             Body::LogEnd(end) => self.handle_log_end(sender, end, term),
             Body::Committed(position) => {
                 self.record_reported_commit(sender, position);
@@ -219,8 +220,8 @@ impl<L: LogSource> Consensus<L> {
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
     /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
-    /// leader that it has not voted for since then counts it only after its rejoin. A false statement
-    /// can lose committed entries.
+    /// leader that it has not voted for since then counts it only after its rejoin, and steps down if
+    /// that cannot commit. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
         self.rejoin.mark_attested();
         self.handle_attestation_notice(self.raft.term);
@@ -353,7 +354,8 @@ impl<L: LogSource> Consensus<L> {
             let trust = match body {
                 Body::AppendAccepted { .. }
                 | Body::AppendRejected { .. }
-                | Body::HeartbeatReply { .. } => self.rejoin.get_trust_for_leader(term, recipient),
+                | Body::HeartbeatReply { .. }
+                | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
                 _ => self.rejoin.get_trust(),
             };
             // The notice is added with the trust, because an attestation can follow the request.

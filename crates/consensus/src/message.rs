@@ -78,6 +78,8 @@ pub(crate) enum Body {
     LogEnd(Position),
     /// Precedes a granted vote or pre-vote if the sender may be proven only by an attestation.
     Attested,
+    /// Follows a heartbeat reply if the sender has an attestation that this leader may not count.
+    UncountedAttestation,
 }
 
 /// Identifies an entry. The default is the position before the first entry.
@@ -156,7 +158,7 @@ impl Message {
 
     /// Returns whether the message reports an attestation, which releases 0.1 and 0.2 cannot decode.
     pub fn is_attestation_notice(&self) -> bool {
-        self.body == Body::Attested
+        matches!(self.body, Body::Attested | Body::UncountedAttestation)
     }
 
     /// Returns the entries that the message carries, for the caller's accounting.

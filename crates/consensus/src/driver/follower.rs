@@ -70,6 +70,10 @@ impl<L: LogSource> Consensus<L> {
         self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
         if self.is_current_leader(sender) {
             self.send(sender.member, Body::HeartbeatReply { round });
+            let trust = self.rejoin.get_trust_for_leader(sender.term, sender.member);
+            if trust != self.rejoin.get_trust() {
+                self.send(sender.member, Body::UncountedAttestation);
+            }
         }
         self.handle_commit(sender, commit_index);
     }

@@ -99,6 +99,29 @@ fn attestation_in_a_group_with_a_quorum_causes_no_election() {
     assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed], "only that of the creation");
 }
 
+/// The members with a stalled disk answer heartbeats, so the leader passes its check-quorum.
+#[test]
+fn attestation_resumes_commits_beside_stalled_disks() {
+    for (seed, member_count) in (0..24).zip([3, 5, 7].into_iter().cycle()) {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(member_count) });
+        let (leader, mut members) = cluster.get_roles();
+        let rebooted = members.split_off(members.len() / 2);
+        let stalled = if seed % 2 == 0 { members[0] } else { leader };
+        cluster.get_member(stalled).is_sync_stalled = true;
+        cluster.cut_power(&rebooted);
+        cluster.start_members(&rebooted);
+        let timeout_ticks = u64::from(cluster.options.election_ticks);
+        cluster.run_ticks(5 * timeout_ticks);
+        assert!(cluster.get_status(leader).is_leader, "no attestation, seed {seed}");
+        let mark_count = list_resumptions(&cluster).len();
+        rebooted.iter().for_each(|&it| cluster.get_process(it).consensus.attest_disk());
+        cluster.commit_proposal();
+        assert!(list_resumptions(&cluster).len() > mark_count, "no mark, seed {seed}");
+        cluster.get_member(stalled).is_sync_stalled = false;
+        cluster.assert_convergence();
+    }
+}
+
 #[test]
 fn replacement_disk_is_behind_after_a_reboot_that_withdraws_its_attestation() {
     let mut cluster = Cluster::start(Options { max_inflight_messages: 1, ..Options::new(3) });
