@@ -243,6 +243,8 @@ impl PeerNetwork {
 impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         let mut has_logged_refusal = false;
+        // A frame that is queued before the first handshake may reach a replica of any release.
+        ports.send(NodeInput::PeerLegacy(self.replica, true));
         loop {
             let address = self.wait_for_address(&ports).await;
             let mut delay = RECONNECT_DELAY;
@@ -315,6 +317,7 @@ impl Dialer {
         ports: &ServerPorts,
     ) {
         ports.send(NodeInput::PeerVersion(self.replica, Some(version)));
+        ports.send(NodeInput::PeerLegacy(self.replica, version < ProtocolVersion::V3));
         let (directory, authenticator) = (self.directory.clone(), self.authenticator.clone());
         let Err(error) = tokio::select! {
             biased;

@@ -86,6 +86,13 @@ impl World {
             for (local, remote) in [(address, peer.replica), (peer, address.replica)] {
                 self.route_effect(local, NodeInput::PeerVersion(remote, version).into());
                 self.route_effect(local, NodeInput::PeerListening(remote, is_open).into());
+                // The older release lets its attestation count for every candidate.
+                if let Some(version) = version
+                    && self.get_installed_version(local) == NEW_VERSION
+                {
+                    let is_legacy = version < ProtocolVersion::V3;
+                    self.route_effect(local, NodeInput::PeerLegacy(remote, is_legacy).into());
+                }
             }
         }
     }

@@ -265,6 +265,9 @@ impl Actor for Node {
             NodeInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);
             }
+            NodeInput::PeerLegacy(replica, is_legacy) => {
+                self.consensus.set_legacy(replica, is_legacy);
+            }
             NodeInput::PeerListening(replica, is_listening) => {
                 self.consensus.set_connected(replica, is_listening);
             }

@@ -111,6 +111,19 @@ impl<P: Ports> Service<P> {
         outbox.len().saturating_sub(view.channels[region.index()].resolving_index)
     }
 
+    fn describe_leader_wait(&self) -> String {
+        let versions = &self.context.peer_versions;
+        let mut legacy = versions.list_replicas();
+        legacy.retain(|&it| versions.get_version(it).is_some_and(|it| it < ProtocolVersion::V3));
+        if legacy.is_empty() || self.context.health.get_unrecorded_attestation().is_none() {
+            return "a leader, which needs a majority of the region".to_owned();
+        }
+        format!(
+            "a leader; this disk's attestation cannot elect replicas {legacy:?}, which run release \
+             0.2.0 or earlier, so upgrade them (docs/storage.md, Attestation)"
+        )
+    }
+
     /// Returns what the replica waits for before it is ready.
     pub(super) fn get_wait_reason(&self) -> Option<String> {
         if let Err(error) = self.context.health.check_running() {
@@ -132,7 +145,7 @@ impl<P: Ports> Service<P> {
             // Nobody contacts a replica that is no member, so every other reason would follow.
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
-            (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            (None, None) => Some(self.describe_leader_wait()),
             _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
                 Some(format!("its id index, which lacks {count} stored blocks"))
             }
