@@ -31,7 +31,7 @@ A replica that is attested under a running leader counts only after it has caugh
 Writes stayed stopped: the rejoin entry needed the stalled disk, whose heartbeat replies kept the leader in office.
 An uncounted attested member now says so with each heartbeat reply. The leader steps down if, at two check-quorums with
 the same commit index, the attested members would have advanced it. They then hold its whole committed log. Writes resume
-after about three election timeouts, against 0.1 s before this bug's fix. A leader of release 0.2.0 does not receive the
+after about 2 s, against 0.1 s before this bug's fix. A leader of release 0.2.0 does not receive the
 message, and must be restarted. The test is `attestation::attestation_resumes_commits_beside_stalled_disks`.
 
 **No fix exists** for two cases.
