@@ -11,6 +11,9 @@ stored fra's blocks under sg's head, and exited with 0. Only `backup verify` or 
 another region is skipped. The last resort was a client that retried on any URL; now the command itself goes round the
 replicas until its timeout. A head of another region is an error that names the cluster file.
 
-**Test.** `url_of_another_region_is_no_source_of_a_backup` in the cluster suite.
+A second independent test found that one hung replica used up the time for those retries. It now begins after the first round.
+
+**Tests.** `url_of_another_region_is_no_source_of_a_backup` and `hung_source_does_not_use_up_the_retry_time_of_a_backup` in the
+cluster suite. Each failed without its part.
 
 **Cost.** One status request for each source.

@@ -127,7 +127,7 @@ struct Source<'a> {
 impl Source<'_> {
     /// Tries each replica. Repeats that until the clients' timeout while one is unavailable.
     async fn read_page(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
-        let start_time = Instant::now();
+        let (start_time, mut retry_start_time) = (Instant::now(), None);
         loop {
             let mut messages = Vec::new();
             let mut is_retryable = false;
@@ -147,7 +147,9 @@ impl Source<'_> {
                 self.clients.rotate_left(1);
                 self.is_region_checked = false;
             }
-            let has_time = start_time.elapsed() < self.clients[0].get_timeout();
+            // A hung replica can take the whole timeout, so that begins after the first round.
+            let retry_duration = retry_start_time.get_or_insert_with(Instant::now).elapsed();
+            let has_time = retry_duration < self.clients[0].get_timeout();
             ensure!(is_retryable && has_time, messages.join("; "));
             sleep(RETRY_INTERVAL).await;
         }
