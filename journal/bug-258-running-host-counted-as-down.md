@@ -18,6 +18,15 @@ second restarts a replica whose start is blocked, and fills no disk.
 **Cost and limits.** An attested restore waits 10 s longer after such a host is stopped. A replica that exits at its
 start, as with a certificate that had expired before, is down, and an attestation gives up its blocks.
 
+**A second loss, fixed.** An independent test of the core made a host's writes fail with `ENOSPC` while its file system
+reported over 128 MiB free. The replica then restarted 100 ms after each failed start, so no handshake was pending for
+1 s. The attested replicas took it for a proxy, and gave up its settled transfer. A replica that lacks space now waits
+at least 2 s before it restarts, which is the cost. The code showed a related gap: after a failure of a running replica,
+the port closed with the node's thread, for up to 10 s. It now stays open until the restart. The tests are
+`attested_majority_does_not_override_a_host_whose_start_lacks_space` and
+`peer_address_stays_open_while_a_replica_waits_for_space`. A restart after damage still takes 100 ms, because the next
+start repairs the damage. A device that damages files anew within milliseconds of every start was not tested.
+
 **A regression, still open.** An independent test put a dead host behind a proxy that closes each connection after 3 s.
 The attested replicas then wait for it until the proxy is stopped. Before, they elected a leader in the gap between two
 dials. No safe fix exists: a paused replica behind a proxy with a timeout of 3 s sends the same bytes at the same times,

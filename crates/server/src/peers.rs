@@ -53,7 +53,7 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(250);
 /// port. One whose disk is full restarts repeatedly.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 /// A proxy whose replica is down closes a connection within this time.
-const PROXY_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PROXY_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends a connection whose peer vanished, instead of backing off for minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// On an idle connection, Linux checks [`SILENCE_TIMEOUT`] only when the next keep-alive probe is

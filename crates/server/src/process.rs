@@ -22,7 +22,7 @@ use crate::authenticator::Authenticator;
 use crate::directory::{open_disk, restrict_directory};
 use crate::marker::MarkerFile;
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
-use crate::peers::PeerNetwork;
+use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
 use crate::ports::{Receivers, ServerPorts, create_queues};
 use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::{Failure, start_actors};
@@ -34,6 +34,9 @@ const RESTART_DELAY: Duration = Duration::from_millis(100);
 const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
 /// It also restarts after this many delays, because a start frees unfinished and unlinked files.
 const MAX_RESTART_DELAY_COUNT: u32 = 100;
+/// It first waits this long with `peer_address` open, or restored peers would take it for a proxy
+/// whose replica is down. A write can lack space although the file system reports free bytes.
+const MIN_FULL_DISK_DELAY: Duration = PROXY_CLOSE_TIMEOUT.saturating_mul(2);
 
 /// Why [`run_replica`] returned. Its threads keep running until the process ends or is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +72,9 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
     };
+    // A failure ends the node's thread, but `peer_listener` must stay open until the restart.
     let (service, failures) =
-        process.start_replica(replica, transports, peer_listener, &runtime)?;
+        process.start_replica(replica, transports, peer_listener.try_clone()?, &runtime)?;
     let result = runtime.block_on(process.serve_api(service, host, failures));
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
@@ -223,10 +227,11 @@ impl Process<'_> {
             return Err(error);
         }
         tracing::warn!(?recovery, "the replica restarts: {error:#}");
-        for _ in 0..MAX_RESTART_DELAY_COUNT {
+        for delay_count in 1..=MAX_RESTART_DELAY_COUNT {
             tokio::time::sleep(RESTART_DELAY).await;
             if recovery == Recovery::Reopen
-                || self.disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES
+                || (RESTART_DELAY * delay_count >= MIN_FULL_DISK_DELAY
+                    && self.disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES)
             {
                 break;
             }

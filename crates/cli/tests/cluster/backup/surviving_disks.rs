@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use rustix::fs::{CWD, Mode, mkfifoat};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use zledger_config::{CertificateAuthority, layout};
 use zledger_testbed::ReplicaName;
 
@@ -368,6 +368,56 @@ async fn attested_majority_overrides_a_host_that_has_stopped_but_not_one_that_re
     }
     cluster.kill_replicas(&replicas[..1]).await;
     assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+/// Makes each write of `replica` to a file whose name starts with `prefix` fail with `ENOSPC`,
+/// while the file system reports free space. Returns the file whose removal ends the fault.
+fn fail_writes(cluster: &TestCluster, replica: &ReplicaName, prefix: &str) -> PathBuf {
+    let path = cluster.load_config(replica).data_directory.with_file_name("write-error");
+    fs::write(&path, prefix).unwrap();
+    path
+}
+
+#[tokio::test]
+async fn attested_majority_does_not_override_a_host_whose_start_lacks_space() {
+    let (_shim_directory, library) = compile_shim("sync");
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library.into()));
+    });
+    let (cluster, replicas) = stop_after_backup(cluster.await).await;
+    cluster.run_json(CHECK).await;
+    let fault_path = fail_writes(&cluster, &replicas[0], "identity");
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    attest_beside_running_host(&cluster, &replicas).await;
+    // Together these outlast the 10 s for which a stopped replica counts as running.
+    for _ in 0..4 {
+        assert_leaderless(&cluster, &replicas[1..]).await;
+    }
+    assert!(cluster.read_log(&replicas[0]).contains("WaitForSpace"));
+    cluster.kill_replicas(&replicas).await;
+    fs::remove_file(fault_path).unwrap();
+    assert_complete_restore(&cluster, &replicas).await;
+}
+
+#[tokio::test]
+async fn peer_address_stays_open_while_a_replica_waits_for_space() {
+    let (_shim_directory, library) = compile_shim("sync");
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library.into()));
+    });
+    let cluster = cluster.await;
+    let replica = &cluster.list_leader_first("sg").await[1];
+    let earliest_restart_time = Instant::now() + Duration::from_secs(2);
+    fail_writes(&cluster, replica, "log-");
+    cluster.open_account("sg:1:1", 100).await;
+    wait_until("a write has failed", async || cluster.read_log(replica).contains("WaitForSpace"))
+        .await;
+    // The node's thread ends at its next tick.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let address = cluster.load_config(replica).peer_address;
+    let result = TcpStream::connect(address).await;
+    // The restart itself closes the port.
+    assert!(result.is_ok() || Instant::now() >= earliest_restart_time, "{result:?}");
 }
 
 #[tokio::test]
