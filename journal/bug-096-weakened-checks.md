@@ -105,3 +105,21 @@ No strictness was lost.
 | Damage outside a seal's padding (93d133f) | Too lenient | Stricter: a read must report it, and only the active segment may be restored. The offsets are the same |
 | Double rollbacks after a destroyed sector (6a7619d) | It omitted faults | Stricter: more faults, and the same excuses for logged damage |
 | A placeholder payment's real `EndToEndId` (b95b954); a rollback beside a lost member set (2028c76) | Each had lost a case | Stricter: both only add assertions |
+
+## Fourth review
+
+A reviewer who wrote none of them read each change to an existing test since 7305c7f. It planted no faults, and nobody else has
+checked its restorations. **Two checks stay weaker**, the first two below.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `Lease` alone after `Rent` need not be refused with `--resume` | No. The fix of bug 267 gave that protection up, to accept new files | **Weaker: the row is paid twice.** No test showed it any more. Added the expected failure `file_whose_references_were_all_rewritten_is_not_paid_again_with_resume` |
+| A resumed file gains last month's payment only with `--allow-new-rows`; `changed_row_is_not_paid_again_if_only_later_…` lost that step | Obsolete: the row equals one that was merged in from an older file | **Weaker about acceptance**, and stricter about double payment. The refusal and the balance are asserted |
+| That second test also exchanged its pair of references, and lost an earlier import | No | Restored: both pairs, the earlier import, and now the refusal's text |
+| `new_files_with_recurring_amounts_…` lost two changes of notation | Obsolete (284) | Its inputs followed the product. Another test requires the refusal, and payment without `--resume`. Added that balance |
+| `paused_leader_marks_its_resumption_…` begins with a read, and checks the mark after convergence | It was an expected failure | Weaker in its original case. Restored beside the new one: a write comes first, and the mark must exist when it commits |
+| `isolated_wrong_majority_…` reboots its replica | Obsolete (276): a mere restart no longer accepts the clock | The same assertions. `clocks_ahead_of_the_time_that_the_uptimes_predict_…` has the restart |
+| A repair with a lost tail may leave other files than the log | Obsolete: it now retains the segments | As strict once they are removed, and unchanged without a lost tail |
+| `host_whose_key_rotation_…_after_another_member_change` waits 90 s, not 15 s | It was an expected failure | Looser in time. It requires a balance and a rotation, not only a status |
+| Six more expected failures became tests: two of imports, a summary's resend, a drain limit, stopped clocks, the slots' size | Fixed | As strict, or stricter. The assertion that a neighbouring test of summaries lost is among the new cases |
+| Extracted helpers, new fields, the simulator's boot ids and legacy peers, added cases and assertions | No | As strict, or stricter. Only new tests set the mirror's `unverified_region` |

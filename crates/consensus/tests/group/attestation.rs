@@ -15,8 +15,9 @@ fn attest_empty_disk(cluster: &mut Cluster, member: u8) {
 }
 
 /// Pauses `paused` while the others commit an entry and lose their disks. It resumes beside just
-/// enough attested empty disks, and must serve neither a read nor a write before a new mark.
-fn assert_marked_resumption(mut cluster: Cluster, paused: u8) {
+/// enough attested empty disks, and must serve neither a read nor a write before a new mark. Its
+/// first request is a write, unless `is_read_first`.
+fn assert_marked_resumption(mut cluster: Cluster, paused: u8, is_read_first: bool) {
     let others = Vec::from_iter(cluster.list_members().into_iter().filter(|&it| it != paused));
     let committed = cluster.checker.committed.clone();
     let process = cluster.get_member(paused).process.take();
@@ -29,19 +30,24 @@ fn assert_marked_resumption(mut cluster: Cluster, paused: u8) {
     let mark_count = list_resumptions(&cluster).len();
     others[..others.len() / 2].iter().for_each(|&it| attest_empty_disk(&mut cluster, it));
     cluster.get_member(paused).process = process;
-    cluster.request_read(paused);
-    cluster.wait_until(|it| it.get_process(paused).pending_reads.is_empty());
-    assert!(cluster.get_status(paused).term > lost_term, "a deposed leader granted a read");
-    cluster.assert_convergence();
+    if is_read_first {
+        cluster.request_read(paused);
+        cluster.wait_until(|it| it.get_process(paused).pending_reads.is_empty());
+        assert!(cluster.get_status(paused).term > lost_term, "a deposed leader granted a read");
+    }
+    cluster.commit_proposal();
     assert!(list_resumptions(&cluster).len() > mark_count, "no entry marks the attestation");
+    cluster.assert_convergence();
 }
 
 #[test]
 fn paused_leader_marks_its_resumption_with_an_attested_disk() {
     for (seed, member_count) in (0..12).zip([3, 5, 7].into_iter().cycle()) {
-        let cluster = Cluster::start(Options { seed, ..Options::new(member_count) });
-        let (leader, _) = cluster.get_roles();
-        assert_marked_resumption(cluster, leader);
+        for is_read_first in [false, true] {
+            let cluster = Cluster::start(Options { seed, ..Options::new(member_count) });
+            let (leader, _) = cluster.get_roles();
+            assert_marked_resumption(cluster, leader, is_read_first);
+        }
     }
 }
 
@@ -58,7 +64,7 @@ fn paused_candidate_marks_its_election_by_an_attested_disk() {
         };
         cluster.wait_until(|cluster| find_candidate(cluster).is_some());
         let candidate = find_candidate(&cluster).unwrap();
-        assert_marked_resumption(cluster, candidate);
+        assert_marked_resumption(cluster, candidate, true);
     }
 }
 

@@ -100,6 +100,7 @@ async fn resumed_file_is_refused_unless_its_references_prove_other_payments() {
     assert_eq!(cluster.get_balances("sg:2:1").await, (28, 0));
     // The last two pairs are different dates, which need no option.
     assert_imported(&cluster, &[(6, "5/1/2027"), (7, "May-27")], &[]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (41, 0));
 }
 
 #[tokio::test]
@@ -246,14 +247,28 @@ async fn file_whose_references_were_all_rewritten_is_not_paid_again_without_resu
     assert_eq!(cluster.get_balances("sg:2:1").await, (100, 0), "the row is paid twice");
 }
 
+/// A known issue: `--resume` also accepts a file of further payments, which this one equals.
+#[tokio::test]
+#[should_panic(expected = "the row is paid twice")]
+async fn file_whose_references_were_all_rewritten_is_not_paid_again_with_resume() {
+    let cluster = start_funded_cluster().await;
+    assert_imported(&cluster, &[(100, "Rent")], &[]);
+    import_rows(&cluster, &[(100, "Lease")], &["--resume"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (100, 0), "the row is paid twice");
+}
+
 #[tokio::test]
 async fn changed_row_is_not_paid_again_if_only_later_rows_are_unchanged() {
-    let cluster = start_funded_cluster().await;
-    let (original, saved) = ((100, "Rent"), (100, "Lease"));
-    assert_imported(&cluster, &[original], &[]);
-    assert_imported(&cluster, &[original, (1, "Fee")], &["--resume", "--allow-new-rows"]);
-    import_rows(&cluster, &[saved, (1, "Fee")], &["--resume"]);
-    assert_eq!(cluster.get_balances("sg:2:1").await, (101, 0), "the row is paid twice");
+    for (original, saved) in [("1234567890123456", "1234567890123450"), ("Rent", "Lease")] {
+        let cluster = start_funded_cluster().await;
+        let (original, saved) = ((100, original), (100, saved));
+        assert_imported(&cluster, &[(10, "Rent March")], &[]);
+        assert_imported(&cluster, &[original], &[]);
+        assert_imported(&cluster, &[original, (1, "Fee")], &["--resume", "--allow-new-rows"]);
+        let output = import_rows(&cluster, &[saved, (1, "Fee")], &["--resume"]);
+        assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0), "the row is paid twice");
+        assert_failure(&output, "line 2 equals transfer");
+    }
 }
 
 #[tokio::test]
