@@ -42,3 +42,22 @@ a test when disabled. On real processes, the last replica answered 1000.00 after
 
 **Cost.** One full scan per replica and origin, and one more for a disk that is replaced later and executes the old
 blocks. A wrong mirror answers until its turn. A region with one voter refuses remote reads during its scan.
+
+## The rebuild discarded a majority's mirrors
+
+**How it showed.** An independent test of the mirrors upgraded 3 replicas per region with 1.6 million accounts on a link
+of 1 Mbit/s. Replica 1 discarded its mirrors while replica 0 was still fetching. After the crash of replica 2, every
+remote read got 503 for about 100 s.
+
+**Cause.** An advance proves that a majority has the checkpoint, but that majority includes the holder that discards.
+
+**Fix.** In an upgraded ledger, a holder sends `Fetching` to the other members from its start or its discard until it
+has the readable checkpoint. An advance does not count towards a turn while the voters that send it leave no majority
+without the counting holder. A voter that is down defers nobody, because a wrong mirror must not wait for its return.
+
+**Tests.** `upgrade::slow_rebuild_keeps_the_mirrors_of_a_majority` fails without the fix.
+`upgrade::holder_that_crashes_in_its_rebuild_does_not_block_the_others` covers the voter that is down.
+
+**Cost.** One new message of protocol version 3. A wrong mirror answers until the earlier scans end. With 3 voters, one
+that runs but never reaches a readable checkpoint defers the others until it is repaired or stopped. Each holder counts
+for itself and from 0 after a restart, so two turns can still fall on the same advance.

@@ -80,6 +80,16 @@ impl Holder {
         }
     }
 
+    pub fn handle_fetching(&mut self, now_ms: u64, holder: u8) {
+        self.rebuild_schedule.handle_fetching(now_ms, holder);
+    }
+
+    /// See [`RebuildSchedule::announce_fetching`].
+    pub fn announce_fetching(&mut self, view: &RegionView, outbox: &mut Outbox) {
+        let is_view_current = self.is_view_current(view);
+        self.rebuild_schedule.announce_fetching(view, is_view_current, &self.store, outbox);
+    }
+
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
         self.pacer.set_rate(bytes_per_second);
     }
@@ -126,7 +136,8 @@ impl Holder {
     ) -> io::Result<()> {
         if self.store.has_layers() {
             // A replica that still executes its log sees advances of the past.
-            if !self.is_view_current(view) || !self.rebuild_schedule.poll_is_due(view, is_deferred)
+            if !self.is_view_current(view)
+                || !self.rebuild_schedule.poll_is_due(now_ms, view, is_deferred)
             {
                 return Ok(());
             }

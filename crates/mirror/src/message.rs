@@ -23,6 +23,9 @@ pub enum Message {
     CopyRequest(CopyRequest),
     /// From a leader to the other voters: pushes of the region that no checkpoint has confirmed.
     SharedPushes(RegionId, Vec<LinkedDelta>),
+    /// From a holder to the other members, periodically, until it has the readable checkpoint after
+    /// its start or its rebuild. Only in a ledger that was upgraded to protocol version 3.
+    Fetching,
 }
 
 impl Format for Message {
@@ -37,6 +40,7 @@ impl Format for Message {
             )
             | Self::CopyRequest(_)
             | Self::SharedPushes(..)
+            | Self::Fetching
             | Self::Holder(HolderMessage::CopyReply(_)) => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }

@@ -174,6 +174,11 @@ impl Mirror {
                     holder.handle_message(message);
                 }
             }
+            Ok(Message::Fetching) => {
+                if let Some(holder) = &mut self.holder {
+                    holder.handle_fetching(now.monotonic_ms(), from);
+                }
+            }
             Ok(Message::Standby) => {
                 self.run_as_leader(now, |leader, context| leader.handle_standby(context, from));
             }
@@ -307,6 +312,9 @@ impl Mirror {
             let is_standby = self.standby.is_standby(self.term);
             let message = if is_standby { Message::Standby } else { Message::Status(status) };
             self.outbox.send_to_replica(leader, &message);
+            if let Some(view) = view {
+                holder.announce_fetching(view, &mut self.outbox);
+            }
         }
         Ok(())
     }

@@ -79,11 +79,11 @@ pub struct Cluster {
     checkpoints: Vec<Arc<Checkpoint>>,
 }
 
-fn create_genesis(region_count: usize, version: ProtocolVersion) -> Genesis {
+fn create_genesis(region_count: usize, replica_count: usize, version: ProtocolVersion) -> Genesis {
     let create_region = |index| Region {
         name: format!("r{index}"),
         banks: Vec::new(),
-        replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into(); REPLICA_COUNT],
+        replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into(); replica_count],
     };
     Genesis::with_protocol_version((0..region_count).map(create_region).collect(), version).unwrap()
 }
@@ -155,7 +155,7 @@ impl Cluster {
         account_counts: &[u64],
         version: ProtocolVersion,
     ) -> Self {
-        let genesis = Arc::new(create_genesis(account_counts.len(), version));
+        let genesis = Arc::new(create_genesis(account_counts.len(), REPLICA_COUNT, version));
         let regions = genesis.region_ids().zip(account_counts);
         let mut cluster = Self {
             regions: regions.map(|(id, &count)| create_region(&genesis, id, count)).collect(),
@@ -186,6 +186,14 @@ impl Cluster {
         for region in &mut self.regions {
             Arc::make_mut(&mut region.view.administration).protocol_version = version;
         }
+    }
+
+    /// Stops the replicas of `region` from index `member_count` on, and removes their membership.
+    pub fn truncate_members(&mut self, region: usize, member_count: usize) {
+        let genesis = create_genesis(self.regions.len(), member_count, ProtocolVersion::LATEST);
+        let membership = Membership::new(&genesis, RegionId(region as u8));
+        self.regions[region].view.membership = Arc::new(membership);
+        (member_count..REPLICA_COUNT).for_each(|index| self.crash_replica(region, index));
     }
 
     pub fn get_now(&self) -> Now {

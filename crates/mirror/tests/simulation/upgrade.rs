@@ -1,9 +1,10 @@
 //! Mirrors from before protocol version 3, which may have a seal that a restore discarded.
 
 use zledger_storage::MemoryDisk;
-use zledger_types::{LinkMode, ProtocolVersion};
+use zledger_types::{LinkMode, ProtocolVersion, RegionId};
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
+use crate::model::create_id;
 use crate::outages::{miss_unbuffered_seal, run_with_reads};
 use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT};
 
@@ -101,4 +102,47 @@ fn legacy_mirror_of_a_cut_off_region_is_kept() {
         cluster.run_for(1000);
         assert!(cluster.verify_read(0, 0, 2, 0));
     }
+}
+
+#[test]
+fn slow_rebuild_keeps_the_mirrors_of_a_majority() {
+    let mut cluster = start_legacy_cluster(1);
+    cluster.truncate_members(0, 3);
+    // The buffers no longer reach back to the first seal.
+    cluster.seal(2, LARGE_CHANGE_COUNT);
+    cluster.run_for(10_000);
+    cluster.set_protocol_version(ProtocolVersion::V3);
+    let set_write_rate = |cluster: &mut Cluster, bytes_per_second| {
+        let (mirror, _) = cluster.regions[0].replicas[0].process.as_mut().unwrap();
+        mirror.set_write_rate(bytes_per_second);
+    };
+    let has_mirror = |cluster: &Cluster, replica| cluster.verify_read(0, replica, 2, 0);
+    cluster.run_until(60_000, |cluster| !has_mirror(cluster, 0));
+    // The fetch takes longer than a turn.
+    set_write_rate(&mut cluster, 100);
+    for _ in 0..45 {
+        cluster.run_for(1000);
+        assert_eq!([0, 1, 2].map(|replica| has_mirror(&cluster, replica)), [false, true, true]);
+    }
+    // The turns resume after the fetch.
+    set_write_rate(&mut cluster, 100 << 20);
+    for replica in [1, 2] {
+        cluster.run_until(120_000, |cluster| !has_mirror(cluster, replica));
+    }
+}
+
+#[test]
+fn holder_that_crashes_in_its_rebuild_does_not_block_the_others() {
+    let mut cluster = activate_with_wrong_mirrors();
+    cluster.truncate_members(1, 3);
+    cluster.elect_leader(1, 2);
+    cluster.run_until(60_000, |cluster| {
+        let (_, reader) = cluster.regions[1].replicas[0].process.as_ref().unwrap();
+        let number = cluster.regions[1].view.readable_checkpoint;
+        reader.read(create_id(RegionId(2), 0), number).unwrap().is_none()
+    });
+    cluster.run_for(100);
+    cluster.crash_replica(1, 0);
+    cluster.run_for(100_000);
+    (1..3).for_each(|replica| verify_accounts(&cluster, 1, replica));
 }
