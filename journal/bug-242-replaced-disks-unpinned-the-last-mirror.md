@@ -38,3 +38,17 @@ the first got no answer to its reads for 90 s.
 **Cost.** In an outage, a replaced disk is ready 3 s and one copy later, or 12 s later if no replica has the origin.
 A holder that is silent for 9 s still counts as lost if a majority lacks the origin. Waiting for it would refuse
 the reads of every other origin for as long as it is down.
+
+## Readiness used an old view
+
+**How it showed.** An independent test of the mirrors replaced three disks in an outage that had begun within the last
+1,000 blocks. Each replica was ready after 0.3 s, and afterwards no replica had the other regions' accounts.
+
+**Cause.** The link's mode came from the executed view, which may lag by 1,000 blocks and still showed `connected`.
+
+**Fix.** A replica that lacks an origin is not ready until it has executed the commit index at which it joined. That
+index is fixed, so new traffic does not extend the wait.
+
+**Test.** `rejoin::replaced_disk_without_mirrors_is_not_ready_before_it_has_executed_the_log` fails without the fix.
+
+**Cost.** A replaced disk executes up to 1,000 more blocks before it is ready.

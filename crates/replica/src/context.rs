@@ -1,8 +1,8 @@
 //! What all of a replica's actors can read.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use zledger_consensus::Status;
@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
+    /// The commit index when this incarnation first had a leader and no rejoin to wait for.
+    pub joined_commit_index: OnceLock<u64>,
     pub clock: Mutex<RegionClock>,
     /// The `time_ms` of the last executed block.
     pub executed_time_ms: AtomicU64,

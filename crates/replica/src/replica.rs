@@ -1,7 +1,7 @@
 //! The wiring of the actors.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use zledger_merkle::hash_leaf;
@@ -116,6 +116,7 @@ impl<P: Ports> Replica<P> {
             settings,
             mirror: mirror_reader,
             consensus_status: Mutex::new(consensus.get_status()),
+            joined_commit_index: OnceLock::new(),
             head_verdict: Mutex::default(),
             is_waiting_for_regions: false.into(),
             is_waiting_for_time: false.into(),

@@ -187,6 +187,9 @@ impl Node {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
+        if status.leader.is_some() && status.rejoin_wait.is_none() {
+            self.context.joined_commit_index.get_or_init(|| status.commit_index);
+        }
         *self.context.consensus_status.lock() = status;
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;

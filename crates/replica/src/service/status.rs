@@ -166,11 +166,20 @@ impl<P: Ports> Service<P> {
             _ if self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS => Some(format!(
                 "a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms"
             )),
+            _ if self.is_view_stale_for_copies() => Some(format!("the execution of {lag} blocks")),
             _ => self.find_uncopied_origin().map(|origin| {
                 let name = self.context.genesis.get_region_name(origin);
                 format!("a copy of the accounts of {name}, whose link is autonomous")
             }),
         }
+    }
+
+    /// Returns whether an origin is uncopied and the view predates this replica's join. Such a view
+    /// may not show that the origin's link is autonomous.
+    fn is_view_stale_for_copies(&self) -> bool {
+        let (context, height) = (&self.context, self.context.history.get_height());
+        context.joined_commit_index.get().is_none_or(|&index| height < index)
+            && !context.uncopied_origins.lock().is_empty()
     }
 
     /// Returns a region whose accounts this replica must copy from a peer before another disk is

@@ -167,3 +167,23 @@ fn disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot() {
     region.run_for(3000);
     assert_waiting(&mut region, 0, "0 proven, 0 unverified, 1 behind");
 }
+
+/// Only the latest blocks show whether a link is autonomous, so that a mirror must be copied first.
+#[test]
+fn replaced_disk_without_mirrors_is_not_ready_before_it_has_executed_the_log() {
+    let mut region = Region::create(3, 100);
+    let leader = region.wait_for_leader();
+    let (replaced, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    // Without the other follower, the rejoin cannot end before the executor stalls.
+    [replaced, other].into_iter().for_each(|index| region.kill(index));
+    region.format(replaced, DiskOrigin::Replaced);
+    region.start(replaced);
+    region.wait_until("it has a seal", |region| region.get_status(replaced).head_age_ms.is_some());
+    region.machines[replaced].is_executor_stalled = true;
+    region.start(other);
+    region.run_for(3000);
+    let reason = region.get_status(replaced).waiting_for.unwrap_or_default();
+    assert!(reason.starts_with("the execution of"), "replica {replaced} waits for {reason:?}");
+    region.machines[replaced].is_executor_stalled = false;
+    region.wait_until("it is ready", |region| region.is_ready(replaced));
+}
