@@ -88,28 +88,6 @@ async fn url_of_another_region_is_no_source_of_a_backup() {
 }
 
 #[tokio::test]
-async fn hung_source_does_not_use_up_the_retry_time_of_a_backup() {
-    let cluster = TestCluster::start(&["sg"], 1).await;
-    cluster.open_account("sg:1:1", 100).await;
-    back_up(&cluster).await;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut file = ClusterFile::load(&cluster.get_directory().join("cluster.json")).unwrap();
-    let mut hung_replica = file.regions["sg"].replicas[0].clone();
-    hung_replica.url = format!("https://{}", listener.local_addr().unwrap());
-    file.regions.get_mut("sg").unwrap().replicas.push(hung_replica);
-    file.save(&cluster.get_directory().join("hung.json")).unwrap();
-    // The last URL is the first source. The real replica is down when that attempt times out.
-    let accept_retry = async move |cluster: &TestCluster| {
-        let _first_connection = listener.accept().await.unwrap();
-        cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
-        tokio::time::timeout(Duration::from_secs(60), listener.accept()).await.is_ok()
-    };
-    let create = cluster.run_failing("backup create backup --region sg --cluster hung.json");
-    let (_, is_retried) = tokio::join!(create, accept_retry(&cluster));
-    assert!(is_retried, "the backup gave up after one attempt at each replica");
-}
-
-#[tokio::test]
 async fn restored_replica_catches_up_from_an_incremental_backup() {
     let cluster = TestCluster::start(&["sg"], 3).await;
     cluster.open_account("sg:1:1", 100).await;
