@@ -128,6 +128,8 @@ impl Health {
     }
 
     fn store_quarantine_marker(&self) -> io::Result<()> {
+        // Concurrent creations of one file fail.
+        let _store_guard = self.store_lock.lock();
         if self.get_identity().quarantine.is_none() || has_quarantine_marker(&*self.disk)? {
             return Ok(());
         }

@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     sync::OnceLock,
 };
 
@@ -78,21 +78,31 @@ impl ReferenceClass {
 }
 
 /// What a spreadsheet would make of the numbers of over 15 digits in some references. It rounds all
-/// numbers of a file, so one that occurs beside an unrounded neighbor is exact.
+/// numbers of a file, so one that occurs only once, beside an unrounded neighbor, is exact.
 #[derive(Default)]
 pub struct RoundedForms(HashSet<(u64, String)>);
 
 impl RoundedForms {
     /// Debits count as one file only if they are in one block.
     pub fn from_debits(debits: &[Debit]) -> Self {
-        let mut forms = Self::default();
+        let (mut forms, mut decimals) = (Self::default(), Vec::new());
         for debit in debits {
             if let Some(decimal) = debit.reference.as_deref().and_then(normalize_decimal) {
                 let rounded = list_rounded_decimals(&decimal);
                 forms.0.extend(rounded.into_iter().map(|it| (debit.height, it)));
+                decimals.push((debit.height, decimal));
             }
         }
+        remove_repeated_values(&mut forms.0, &decimals);
         forms
+    }
+}
+
+/// Removes from `forms` each value that occurs more than once in `values`.
+fn remove_repeated_values<T: Eq + Hash>(forms: &mut HashSet<T>, values: &[T]) {
+    let mut seen = HashSet::new();
+    for value in values.iter().filter(|&it| !seen.insert(it)) {
+        forms.remove(value);
     }
 }
 
@@ -136,7 +146,7 @@ impl<'a> SimilarRows<'a> {
         let (mut signatures, mut encoding_entries) =
             (vec![Signature::default(); rows.len()], Vec::new());
         let (mut misreadings, mut date_formats) = (HashMap::new(), BTreeSet::new());
-        let mut rounded_decimals = HashSet::new();
+        let (mut rounded_decimals, mut decimals) = (HashSet::new(), Vec::new());
         for index in indexes {
             let (payment, reference) = split_row(&rows[index]);
             let digits = list_digits(reference);
@@ -148,6 +158,7 @@ impl<'a> SimilarRows<'a> {
                 let rounded = list_rounded_decimals(&decimal);
                 rounded_decimals.extend(rounded.iter().cloned());
                 keys.extend(rounded.into_iter().map(Key::RoundedDecimal));
+                decimals.push(decimal.clone());
                 keys.push(Key::Decimal(decimal));
             }
             if let Some(date) = CellDate::parse(reference) {
@@ -175,6 +186,7 @@ impl<'a> SimilarRows<'a> {
                 text: OnceLock::new(),
             });
         }
+        remove_repeated_values(&mut rounded_decimals, &decimals);
         entries.sort_unstable();
         encoding_entries.sort_unstable_by_key(|it| (it.payment_hash, it.character_hash, it.index));
         let window_indexes = encoding_entries

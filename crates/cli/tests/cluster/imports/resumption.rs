@@ -285,3 +285,48 @@ async fn changed_row_of_an_older_file_is_not_paid_again() {
         }
     }
 }
+
+#[tokio::test]
+async fn rounded_copy_with_an_unrounded_row_is_not_paid_again() {
+    let (first, second, third) = ("202703010000000001", "202703010000000002", "202703010000000003");
+    let rounded = "202703010000000000";
+    let exact_rows = [(100, first), (200, second)];
+    let rounded_rows = [(100, rounded), (200, rounded), (1, third)];
+    let orders = [(&exact_rows[..], &rounded_rows[..], 300), (&rounded_rows, &exact_rows, 301)];
+    for (paid_rows, copied_rows, expected) in orders {
+        let cluster = start_funded_cluster().await;
+        assert_imported(&cluster, paid_rows, &[]);
+        import_rows(&cluster, copied_rows, &[]);
+        assert_eq!(cluster.get_balances("sg:2:1").await, (expected, 0), "the rows are paid twice");
+    }
+}
+
+/// A known issue: a number counts as exact if it is unique and has an unrounded neighbor.
+#[tokio::test]
+#[should_panic(expected = "the row is paid twice")]
+async fn only_rounded_row_beside_an_unrounded_one_is_not_paid_again() {
+    let cluster = start_funded_cluster().await;
+    assert_imported(&cluster, &[(100, "202703010000000001")], &[]);
+    import_rows(&cluster, &[(100, "202703010000000000"), (1, "202703010000000003")], &[]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (100, 0), "the row is paid twice");
+}
+
+/// A known issue: both references count as different values of one notation.
+#[tokio::test]
+#[should_panic(expected = "the row is paid twice")]
+async fn reduced_fraction_is_not_paid_again_with_resume() {
+    let cluster = start_funded_cluster().await;
+    assert_imported(&cluster, &[(100, "2027 3/12")], &[]);
+    import_rows(&cluster, &[(100, "2027 1/4")], &["--resume"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (100, 0), "the row is paid twice");
+}
+
+/// A known issue: the references do not count as values of one notation.
+#[tokio::test]
+#[should_panic(expected = "the next period is refused")]
+async fn next_date_range_is_paid_with_resume() {
+    let cluster = start_funded_cluster().await;
+    assert_imported(&cluster, &[(100, "15 Jan - 15 Feb 2027")], &[]);
+    let output = import_rows(&cluster, &[(100, "15 Feb - 15 Mar 2027")], &["--resume"]);
+    assert!(output.status.success(), "the next period is refused: {output:?}");
+}
