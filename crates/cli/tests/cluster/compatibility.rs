@@ -67,6 +67,11 @@ async fn release_0_2_0_is_opened_verified_and_continued() {
     check_set("0.2.0").await;
 }
 
+#[tokio::test]
+async fn release_0_3_0_is_opened_verified_and_continued() {
+    check_set("0.3.0").await;
+}
+
 /// An activity index that is truncated and rebuilt has the same inode and contents. Only one that
 /// is kept can show damage from before the start.
 #[tokio::test]
@@ -191,7 +196,9 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
 
     for StoredFile { path, contents, handle } in files {
         let name = path.file_name().unwrap().to_str().unwrap();
-        let is_transient = name.ends_with(".tmp") || name == "derived-scrub-position";
+        // A running replica replaces `region-time` periodically.
+        let is_transient =
+            name.ends_with(".tmp") || ["derived-scrub-position", "region-time"].contains(&name);
         // Each start creates the empty derived files and the preallocated log segment again.
         if is_transient || contents.iter().skip(FILE_HEADER_BYTES).all(|&byte| byte == 0) {
             continue;
@@ -203,7 +210,8 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
         }
         assert_eq!(handle.metadata().unwrap().nlink(), 1, "{region} removed {name}");
         // A start truncates the activity segments to the last complete leaf.
-        let mutable_prefixes = ["log-", "identity", "mirror-manifest", "derived-activity-segments"];
+        let mutable_prefixes =
+            ["log-", "identity", "commit-index", "mirror-manifest", "derived-activity-segments"];
         if !mutable_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
             // The header of a derived file gets the tag of its owner.
             let start = if name.starts_with("derived-") { FILE_HEADER_BYTES } else { 0 };
