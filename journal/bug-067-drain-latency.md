@@ -31,8 +31,14 @@ That is the bug, so they are gone.
 | f5592ed, 2701 | 255.8 | 0.94, 0.92, 0.92 | No: the host withheld 7% to 16% of the CPU time, and builds ran during the rejoin phase |
 | d9beec2, 2801 | 256.5 | 1.29, 0.87, 1.17 | No: the machine was idle, but its host withheld 31% to 54% |
 | b95b954, 2802 | 52.0 | 0.51, 0.50, 0.50 | No: the machine was idle, but its host withheld 18% to 43%. The slow baseline let the pacers rise |
+| 29d2b9a, 2901 | 256.1 | 4.84, 4.91, 5.13 | No: the machine was idle, but its host withheld 16% to 31% |
 
-None had a violation. A third run on an idle machine, and one of `flapping.toml`, are still to be made. One run takes 14 minutes, of which the first 10.5 need an idle machine.
+None had a violation. The last run misses the ratio with the pacers at their floor. Its p99 rose to about 100 ms at the heal, and
+fell to about 20 ms after 120 s at the same rate. It also reached 4.38 times normal during the rejoin. That may be the host or
+the ledger; it was not traced. So the fix is confirmed only by the pacer's own tests.
+ One run takes 14 minutes, of which the first 10.5 need an idle machine.
+
+`flapping.toml` passed on 0f25c36 with seed 2902, at ratios up to 1.66. Its host withheld 12% to 30%.
 
 **Cost.** The drain took 33 to 36 s in 0.2.0, and 39 to 41 s with one machine per replica, where the ratio was 1.5.
 It now misses the scenario's limits of 30 s, and of 35 s until a checkpoint covers it.
