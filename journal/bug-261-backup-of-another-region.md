@@ -14,6 +14,6 @@ replicas until its timeout. A head of another region is an error that names the 
 A second independent test found that one hung replica used up the time for those retries. It now begins after the first round.
 
 **Test.** `url_of_another_region_is_no_source_of_a_backup` in the cluster suite failed without the fix. The retry time has no
-test: one that counted connections to a hung listener failed with and without that change, and was removed.
+test: one that counted connections to a hung listener failed with and without that change, and was removed. The finder's script passes.
 
 **Cost.** One status request for each source.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** The marker was checked and created without a lock. It now takes that of the identity.
 
-**Test.** None was written.
+**Test.** None was written. The finder's script had no exit in 20 rounds with the fix.
