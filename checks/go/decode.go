@@ -16,7 +16,7 @@ import (
 
 const (
 	formatVersion = 1
-	latestVersion = 3
+	latestVersion = 4
 )
 
 // enum, embedded in a struct, makes the exported fields its variants. Each is a pointer, and

@@ -25,8 +25,10 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     /// The version of release 0.3.
     pub const V3: Self = Self(3);
+    /// The version of release 0.4.
+    pub const V4: Self = Self(4);
     /// The highest version that this build supports.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns whether this build can read and execute the version.
     pub fn is_supported(self) -> bool {
