@@ -62,8 +62,6 @@ pub struct Consensus<L: LogSource> {
     presence: Presence,
     /// The members to which the transport has a connection.
     connected_members: MemberMask,
-    /// The members that may not receive [`Body::Attested`], and so would not mark their election.
-    legacy_members: MemberMask,
     /// The initial and recorded voters that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored marker covers.
@@ -107,7 +105,6 @@ impl<L: LogSource> Consensus<L> {
             reader: Reader::default(),
             presence: Presence::default(),
             connected_members: MemberMask::default(),
-            legacy_members: MemberMask::default(),
             unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
@@ -191,7 +188,6 @@ impl<L: LogSource> Consensus<L> {
             Body::Announcement => {
                 self.handle_announcement(from, term);
                 self.report_log_end(from, term);
-                self.infer_log_end(sender);
             }
             Body::Attested => self.handle_attestation_notice(term),
             Body::UncountedAttestation => self.handle_uncounted_attestation(sender),
@@ -354,9 +350,7 @@ impl<L: LogSource> Consensus<L> {
             if term < self.raft.term {
                 continue;
             }
-            let is_legacy = self.legacy_members.contains(recipient);
             let trust = match body {
-                Body::VoteReply { .. } if is_legacy => self.rejoin.get_lasting_trust(),
                 Body::AppendAccepted { .. }
                 | Body::AppendRejected { .. }
                 | Body::HeartbeatReply { .. }
@@ -369,7 +363,7 @@ impl<L: LogSource> Consensus<L> {
             {
                 let body = Body::Attested;
                 messages.push((recipient, Message { term, incarnation, trust, body }));
-                if !is_pre_vote && !is_legacy {
+                if !is_pre_vote {
                     self.rejoin.record_vote(term, recipient);
                 }
             }

@@ -434,16 +434,11 @@ impl<S: GatewayStore> GlobalMember<S> {
                 message.get_entries().iter().filter(|it| it.index <= status.commit_index);
             committed.for_each(|entry| self.catch_up.record_sent(entry.payload.len()));
             let summary = LogSummary::new(&self.log.get_view().global, &status);
-            let mut send = |content| router.send(RegionId(member), Lane::Control, content, outputs);
-            if !self.is_abstaining || message.get_promise().is_none() {
-                send(Content::Consensus(summary, message));
-                continue;
-            }
-            // A leader at version 1 gets only this one, which lets it send the committed entries.
-            if let Some(message) = message.clone().remove_promise(status.commit_index) {
-                send(Content::Consensus(summary.clone(), message));
-            }
-            send(Content::ProvisionalPromise(summary, message));
+            let content = match self.is_abstaining && message.get_promise().is_some() {
+                true => Content::ProvisionalPromise(summary, message),
+                false => Content::Consensus(summary, message),
+            };
+            router.send(RegionId(member), Lane::Control, content, outputs);
         }
         if let Some(batch) = output.write {
             outputs.propose_control(convert_write(&batch));

@@ -20,8 +20,8 @@ use self::push::PushSender;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::message::{
-    Assignment, HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, RelayScope, ScanChunk,
-    ScanRequest, SessionId,
+    HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, RelayScope, ScanChunk, ScanRequest,
+    SessionId,
 };
 use crate::{AccountScan, MirrorConfig, MirrorReader};
 
@@ -79,14 +79,6 @@ impl Leader {
         if status.origins.len() == context.buffers.len() {
             self.coordinator.handle_status(context.now_ms, holder, status);
         }
-    }
-
-    /// Makes a replica of an earlier release a holder, because the majority may need it.
-    pub fn handle_standby(&mut self, context: &mut Context, replica: u8) {
-        let SessionId { term, sequence } = self.source_ids.allocate_next();
-        let holders = self.coordinator.list_holders().into_iter().chain([replica]).collect();
-        let assignment = Assignment { term, sequence, holders, removed: Vec::new() };
-        context.outbox.send_to_replica(replica, &Message::Assignment(assignment));
     }
 
     pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {

@@ -26,7 +26,6 @@ mod mirror;
 mod pacer;
 mod reader;
 mod rebuild;
-mod standby;
 mod store;
 mod target;
 

@@ -16,9 +16,10 @@ pub enum Message {
     Status(HolderStatus),
     Holder(HolderMessage),
     Region(RegionMessage),
-    /// From a replica that is no holder to its leader, periodically, if either runs 0.1 or 0.2.
+    /// Only releases 0.1 and 0.2 use it.
     Standby,
-    Assignment(Assignment),
+    /// Likewise.
+    Assignment(u64, u64, Vec<u8>, Vec<u8>),
     /// From one holder to another, which answers only if it can.
     CopyRequest(CopyRequest),
     /// From a leader to the other voters: pushes of the region that no checkpoint has confirmed.
@@ -71,18 +72,6 @@ pub struct HolderStatus {
     pub checkpoints: Vec<u64>,
     /// Indexed by region.
     pub origins: Vec<OriginStatus>,
-}
-
-/// The leader's answer to [`Message::Standby`]. Only releases 0.1 and 0.2 remove holders.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Assignment {
-    pub term: u64,
-    /// Increases within a term.
-    pub sequence: u64,
-    /// The replicas that hold mirrors, or are to begin.
-    pub holders: Vec<u8>,
-    /// The replicas that are to delete theirs.
-    pub removed: Vec<u8>,
 }
 
 /// A holder's progress on one origin.

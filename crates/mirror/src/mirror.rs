@@ -18,7 +18,6 @@ use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::holder::Holder;
 use crate::leader::{Context, Leader, Prober, PushReceiver};
 use crate::message::{HolderMessage, LinkedDelta, Message, Outbox};
-use crate::standby::StandbyState;
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
@@ -88,8 +87,6 @@ pub struct Mirror {
     last_seal: Option<TreeHead>,
     prober: Prober,
     leader_replica: Option<u8>,
-    term: u64,
-    standby: StandbyState,
     leader: Option<Leader>,
     holder: Option<Holder>,
     /// Set while the store is not open, unless there is no other region.
@@ -114,8 +111,6 @@ impl Mirror {
             view: None,
             backlog: BacklogMonitor::default(),
             leader_replica: None,
-            term: 0,
-            standby: StandbyState::default(),
             leader: None,
             holder: None,
             open_store_at_ms: is_holder.then_some(0),
@@ -134,7 +129,7 @@ impl Mirror {
 
     /// Call when the region's leader or term changes.
     pub fn handle_leader(&mut self, leader: Option<u8>, term: u64) {
-        (self.leader_replica, self.term) = (leader, term);
+        self.leader_replica = leader;
         let is_leader = leader == Some(self.config.replica) && self.has_origins();
         let current = self.leader.take().filter(|leader| leader.term() == term);
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
@@ -179,9 +174,6 @@ impl Mirror {
                     holder.handle_fetching(now.monotonic_ms(), from);
                 }
             }
-            Ok(Message::Standby) => {
-                self.run_as_leader(now, |leader, context| leader.handle_standby(context, from));
-            }
             Ok(Message::CopyRequest(request)) => {
                 // A replica that follows no leader may have the disk of another cluster.
                 if self.leader_replica.is_some()
@@ -195,9 +187,7 @@ impl Mirror {
                     pushes.into_iter().for_each(|linked| receiver.handle_push(linked));
                 }
             }
-            Ok(Message::Assignment(assignment)) => {
-                self.standby.apply_assignment(&assignment, self.config.replica);
-            }
+            Ok(Message::Standby | Message::Assignment(..)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -309,9 +299,7 @@ impl Mirror {
         if let Some(leader) = self.leader_replica
             && let Some(status) = holder.poll_status(now_ms)
         {
-            let is_standby = self.standby.is_standby(self.term);
-            let message = if is_standby { Message::Standby } else { Message::Status(status) };
-            self.outbox.send_to_replica(leader, &message);
+            self.outbox.send_to_replica(leader, &Message::Status(status));
             if let Some(view) = view {
                 holder.announce_fetching(view, &mut self.outbox);
             }

@@ -113,13 +113,6 @@ impl Context {
         self.history.get_view().membership.clone()
     }
 
-    /// Returns the cluster's creation time for a message to `peer`, unless it cannot decode one.
-    pub fn get_creation_time_for(&self, peer: u8) -> Option<u64> {
-        let is_supported =
-            self.peer_versions.get_version(peer).is_none_or(|it| it >= ProtocolVersion::V3);
-        self.cluster_id.get_creation_time_ms().filter(|_| is_supported)
-    }
-
     /// The number of replicas that the region started with.
     pub fn replica_count(&self) -> u8 {
         self.genesis.get_replica_count(self.region())

@@ -46,11 +46,6 @@ impl Format for PeerMessage {
 }
 
 impl PeerMessage {
-    /// Returns whether the message only answers a restored replica's comparison of logs.
-    pub fn is_log_end(&self) -> bool {
-        matches!(self, Self::Node(NodeMessage::Consensus(message)) if message.is_log_end())
-    }
-
     /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
     pub fn into_input(self, from: u8) -> Effect {
         match self {

@@ -231,7 +231,7 @@ impl RepairHost {
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
             self.identify_cluster(context)?;
-            let request = match context.get_creation_time_for(peer) {
+            let request = match context.cluster_id.get_creation_time_ms() {
                 Some(time_ms) => RepairMessage::ClusterRequest(time_ms, gap.clone()),
                 None => RepairMessage::Request(gap.clone()),
             };

@@ -60,8 +60,6 @@ pub(crate) fn find_restore_height(
 ) -> io::Result<u64> {
     let checkpoint = view.global.latest_checkpoint.as_ref();
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
-    // Release 0.1 counts no unanimous quorum, so it could never end two regions' abstentions.
-    let can_abstain = view.administration.protocol_version >= ProtocolVersion::V2;
     let mut last_height = leadership.start_height;
     while last_height > covered_height {
         let first_height = find_term_start(log, covered_height, last_height)?;
@@ -69,7 +67,7 @@ pub(crate) fn find_restore_height(
             break;
         }
         // A leader appends the mark right after the empty entry of its term.
-        if can_abstain && first_height < last_height {
+        if first_height < last_height {
             let second = &log.read_entries(first_height + 1, first_height + 2, u64::MAX)?[0];
             if Resumption::from_entry(second) == Some(Resumption::Unconfirmed) {
                 return Ok(if has_payload_below(log, first_height)? { second.index } else { 0 });

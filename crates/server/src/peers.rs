@@ -3,12 +3,11 @@
 //! instead the dialler's advertised address or empty, so that a replica that does not know the
 //! dialler yet can answer it. A message above the protocol version of the handshake is not sent.
 //!
-//! From protocol version 2 on, the dialler's second frame is its [`ReplicaProof`], and the acceptor
-//! answers with its own once it has accepted that. A removed replica gets that answer too before
-//! the connection is closed, and so learns of its removal.
+//! The dialler's second frame is its [`ReplicaProof`], and the acceptor answers with its own once
+//! it has accepted that. A removed replica gets that answer too before the connection is closed,
+//! and so learns of its removal.
 //!
-//! From version 3 on, an empty frame precedes one with the addresses that other replicas have
-//! announced to the dialler.
+//! An empty frame precedes one with the addresses that other replicas have announced to the dialler.
 //!
 //! [`ReplicaProof`]: zledger_types::ReplicaProof
 
@@ -19,8 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::net::sockopt;
-use rustls::CertificateError;
 use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{AlertDescription, CertificateError};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -89,7 +88,6 @@ struct PeerIdentity {
     region: RegionId,
     replica: u8,
     certificate: CertificateDer<'static>,
-    /// Empty in protocol version 1.
     proof: Vec<u8>,
 }
 
@@ -157,6 +155,8 @@ struct Dialer {
     frames: mpsc::UnboundedReceiver<Frame>,
     /// The last value of [`NodeInput::PeerListening`].
     is_listening: bool,
+    /// The last value of [`NodeInput::PeerOutdated`].
+    is_outdated: bool,
     /// When a connection last showed that the replica runs.
     last_seen_time: Option<Instant>,
 }
@@ -190,8 +190,7 @@ impl PeerNetwork {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
         // rustls selects the server's first name that the client offers.
-        server_tls.alpn_protocols =
-            ProtocolVersion::list_supported().map(format_alpn_name).collect();
+        server_tls.alpn_protocols = list_peer_versions().map(format_alpn_name).collect();
         client_tls.alpn_protocols = server_tls.alpn_protocols.clone();
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
@@ -213,6 +212,7 @@ impl PeerNetwork {
                     connector: connector.clone(),
                     frames,
                     is_listening: false,
+                    is_outdated: false,
                     last_seen_time: None,
                 });
             }
@@ -243,12 +243,13 @@ impl PeerNetwork {
 impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         let mut has_logged_refusal = false;
-        // A frame that is queued before the first handshake may reach a replica of any release.
-        ports.send(NodeInput::PeerLegacy(self.replica, true));
         loop {
             let address = self.wait_for_address(&ports).await;
             let mut delay = RECONNECT_DELAY;
-            match self.dial_replica(address, &ports).await {
+            let result = self.dial_replica(address, &ports).await;
+            self.report_outdated(matches!(&result, Ok(Err(it)) if is_outdated_peer(it)), &ports);
+            match result {
+                Ok(Err(_)) if self.is_outdated => delay = REFUSAL_DELAY,
                 Ok(Ok((stream, version, peer))) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream, version, &peer, &ports).await;
@@ -281,6 +282,16 @@ impl Dialer {
     fn report_listening(&mut self, is_listening: bool, ports: &ServerPorts) {
         if std::mem::replace(&mut self.is_listening, is_listening) != is_listening {
             ports.send(NodeInput::PeerListening(self.replica, is_listening));
+        }
+    }
+
+    fn report_outdated(&mut self, is_outdated: bool, ports: &ServerPorts) {
+        if std::mem::replace(&mut self.is_outdated, is_outdated) != is_outdated {
+            ports.send(NodeInput::PeerOutdated(self.replica, is_outdated));
+            if is_outdated {
+                let step = ProtocolVersion::OUTDATED_PEER_STEP;
+                tracing::warn!(self.replica, "the replica runs a release before 0.3: {step}");
+            }
         }
     }
 
@@ -317,7 +328,6 @@ impl Dialer {
         ports: &ServerPorts,
     ) {
         ports.send(NodeInput::PeerVersion(self.replica, Some(version)));
-        ports.send(NodeInput::PeerLegacy(self.replica, version < ProtocolVersion::V3));
         let (directory, authenticator) = (self.directory.clone(), self.authenticator.clone());
         let Err(error) = tokio::select! {
             biased;
@@ -351,16 +361,14 @@ impl Dialer {
         let Self { region, replica, .. } = *self;
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         write_frame(&mut stream, self.announcement.as_bytes()).await?;
-        if version >= ProtocolVersion::V2 {
-            write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
-            stream.flush().await?;
-            read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
-                let cause = "the peer closed the connection, as it does unless its region lists \
+        write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
+        stream.flush().await?;
+        read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
+            let cause = "the peer closed the connection, as it does unless its region lists \
                              this replica's signing key";
-                io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
-            })?;
-            self.authenticator.add_announced_sets(&peer.proof);
-        }
+            io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
+        })?;
+        self.authenticator.add_announced_sets(&peer.proof);
         peer.check_listing(&self.authenticator)?;
         stream.flush().await.map(|()| (stream, version, peer))
     }
@@ -376,7 +384,7 @@ impl Dialer {
         loop {
             tokio::select! {
                 biased;
-                Ok(()) = self.directory.changed(), if version >= ProtocolVersion::V3 => {
+                Ok(()) = self.directory.changed() => {
                     let announcements = self.directory.borrow().format_announcements();
                     if announcements != relayed {
                         write_frame(&mut stream, &[]).await?;
@@ -425,22 +433,16 @@ impl Acceptor {
     ) -> io::Result<Infallible> {
         configure_socket(&pending.stream)?;
         let stream = pending.complete_handshake(self.tls.clone()).await?;
-        let (version, certificate) = read_handshake(stream.get_ref().1)?;
+        let (_, certificate) = read_handshake(stream.get_ref().1)?;
         let (region, replica) = match identify_replica(&self.genesis, &certificate) {
             Some((region, replica)) if region == self.region.0 => (self.region, replica),
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
         let check_not_retired = || self.directory.borrow().check_not_retired(replica);
-        if version < ProtocolVersion::V3 {
-            check_not_retired()?;
-        }
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
         let exchange_proofs = async {
             read_frame(&mut stream, &mut frame).await?;
-            if version < ProtocolVersion::V2 {
-                return peer.check_listing(&self.authenticator);
-            }
             read_frame(&mut stream, &mut peer.proof).await?;
             if check_not_retired().is_ok()
                 || peer.find_listing(&self.authenticator) != Listing::Retired
@@ -457,7 +459,7 @@ impl Acceptor {
                 .send_if_modified(|directory| directory.record_announcement(replica, address));
             loop {
                 read_frame(&mut stream, &mut frame).await?;
-                if frame.is_empty() && version >= ProtocolVersion::V3 {
+                if frame.is_empty() {
                     read_frame(&mut stream, &mut frame).await?;
                     let text = str::from_utf8(&frame).map_err(io::Error::other)?;
                     self.directory.send_if_modified(|it| it.record_relayed_announcements(text));
@@ -491,8 +493,15 @@ fn is_from_running_replica(error: &io::Error, duration: Duration) -> bool {
             cause,
             CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }
         ),
+        _ if is_outdated_peer(error) => true,
         _ => error.kind() == io::ErrorKind::PermissionDenied || duration >= PROXY_CLOSE_TIMEOUT,
     }
+}
+
+/// Returns whether a handshake failed with `error` because the peer has none of the ALPN names.
+fn is_outdated_peer(error: &io::Error) -> bool {
+    let expected = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&expected)
 }
 
 /// The rotation of the leader's key must not look like its failure.
@@ -506,11 +515,17 @@ fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
 fn read_handshake(
     state: &rustls::CommonState,
 ) -> io::Result<(ProtocolVersion, CertificateDer<'static>)> {
-    let version = ProtocolVersion::list_supported()
-        .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)));
+    let version = list_peer_versions()
+        .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)))
+        .ok_or_else(|| io::Error::other("the peer selected no protocol version"))?;
     let certificate = state.peer_certificates().and_then(<[_]>::first).cloned();
     let certificate = certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))?;
-    Ok((version.unwrap_or(ProtocolVersion::V1), certificate))
+    Ok((version, certificate))
+}
+
+/// Iterates over the versions that a handshake can select, from the highest.
+fn list_peer_versions() -> impl Iterator<Item = ProtocolVersion> {
+    ProtocolVersion::list_supported().filter(|&version| version >= ProtocolVersion::MIN_PEER)
 }
 
 /// Protocol version 1 was released under the name `zledger-peer/2`.
@@ -537,11 +552,13 @@ mod tests {
         let create_error = |cause| {
             io::Error::new(io::ErrorKind::InvalidData, rustls::Error::InvalidCertificate(cause))
         };
+        let version_alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
         for (error, duration, expected) in [
             (create_error(CertificateError::Expired), Duration::ZERO, true),
             (create_error(CertificateError::UnknownIssuer), Duration::ZERO, true),
             (create_error(CertificateError::NotValidForName), PROXY_CLOSE_TIMEOUT, false),
             (io::ErrorKind::PermissionDenied.into(), Duration::ZERO, true),
+            (io::Error::other(version_alert), Duration::ZERO, true),
             (io::ErrorKind::UnexpectedEof.into(), Duration::ZERO, false),
             (io::ErrorKind::ConnectionReset.into(), Duration::ZERO, false),
             (io::ErrorKind::ConnectionReset.into(), PROXY_CLOSE_TIMEOUT, true),

@@ -54,6 +54,7 @@ pub(crate) fn start(
         region: signer.region.0,
         replica: signer.replica,
         authenticator: Some(authenticator),
+        min_version: ProtocolVersion::MIN_PEER.0,
         max_version: ProtocolVersion::LATEST.0,
         peers: peers.collect::<anyhow::Result<_>>()?,
         client_tls: config.load_client_tls()?,

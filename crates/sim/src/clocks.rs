@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use zledger_consensus::Entry;
 use zledger_replica::decode_block;
 use zledger_types::{
-    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ReceiptMode, RegionId,
-    ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
+    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ProtocolVersion,
+    ReceiptMode, RegionId, ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -14,7 +14,6 @@ use crate::client::{Job, Operation};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::scenario::{HOUR_US, SECOND_US};
-use crate::upgrade::UpgradePlan;
 use crate::world::{START_UNIX_MS, World};
 
 /// The promised bound on how far a recorded time passes a majority's.
@@ -101,7 +100,7 @@ impl World {
 
     /// Resets the time of `region` in the midst of the faults, whatever its clocks show.
     pub fn send_time_reset(&mut self, region: RegionId) {
-        if self.scenario.upgrade_plan == UpgradePlan::None {
+        if self.genesis.protocol_version() > ProtocolVersion::V1 {
             let operation = self.create_time_reset();
             self.start_job(Job { region, replica: None, operation, is_required: false });
         }
@@ -116,10 +115,8 @@ impl World {
         let Ok(block) = decode_block(entry) else { return Ok(()) };
         let lead_ms = self.measure_lead_ms(block.time_ms);
         let majority_ms = self.find_majority_offset_ms(region);
-        // Machines of the older release send no samples, so nothing bounds a leader among them.
-        let is_bounded = self.scenario.upgrade_plan == UpgradePlan::None;
         require!(
-            !is_bounded || block.time_ms == 0 || lead_ms <= majority_ms + MAX_LEAD_MS,
+            block.time_ms == 0 || lead_ms <= majority_ms + MAX_LEAD_MS,
             Time,
             "block {} of region {region} is {lead_ms} ms ahead, and a majority's clocks only \
              {majority_ms} ms",
@@ -153,9 +150,6 @@ impl World {
         self.wait_until("every hold that waited for the time is resolved", |world| {
             world.checker.count_open_holds(|_, _| true) == 0
         })?;
-        if self.scenario.upgrade_plan == UpgradePlan::Partial {
-            return Ok(());
-        }
         self.wait_until("every time is confirmed", is_confirmed)?;
         self.wait_until("every clock agrees", |world| {
             world.is_true_on(&addresses, |status| {

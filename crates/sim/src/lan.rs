@@ -64,10 +64,7 @@ impl World {
     /// The recipient's release counts as of the arrival, because it may have restarted since.
     pub fn deliver_on_lan(&mut self, from: Address, to: u8, message: PeerMessage) {
         let to = Address { replica: to, ..from };
-        // An older release compares no logs after a restore, but the code that stands in for it does.
-        let is_exempt = message.is_log_end()
-            && self.get_installed_version(from) == self.get_installed_version(to);
-        match is_exempt || message.get_version() <= self.get_common_version(from, to) {
+        match message.get_version() <= self.get_common_version(from, to) {
             true => self.route_effect(to, message.into_input(from.replica)),
             false => self.coverage.count(Counter::MessageAboveVersion),
         }

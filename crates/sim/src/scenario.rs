@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use zledger_replica::Settings;
 use zledger_storage::{IndexOptions, LogOptions};
-use zledger_types::LinkSettings;
+use zledger_types::{LinkSettings, ProtocolVersion};
 
 use crate::PlantedBug;
 use crate::faults::FaultKind;
 use crate::random::Random;
-use crate::upgrade::UpgradePlan;
+use crate::upgrade::{UpgradePlan, choose_initial_version};
 
 pub(crate) const MILLISECOND_US: u64 = 1000;
 pub(crate) const SECOND_US: u64 = 1000 * MILLISECOND_US;
@@ -68,6 +68,8 @@ pub(crate) struct Scenario {
     pub min_voter_count: u8,
     pub omits_small_region_attestation: bool,
     pub upgrade_plan: UpgradePlan,
+    /// The version of the trust root.
+    pub initial_version: ProtocolVersion,
     pub settings: Settings,
     /// The end of the safety phase.
     pub safety_end_us: u64,
@@ -119,6 +121,7 @@ impl Scenario {
             min_voter_count: choose_min_voter_count(seed, replica_count),
             omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
+            initial_version: choose_initial_version(seed),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),

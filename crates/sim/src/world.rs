@@ -374,7 +374,7 @@ fn create_cluster(scenario: &Scenario, random: &mut Random) -> (Arc<Genesis>, Ma
         banks: vec![get_bank(region)],
         replica_keys: keys.iter().map(PublicKey::from).collect(),
     });
-    let version = scenario.upgrade_plan.get_initial_version();
+    let version = scenario.initial_version;
     let genesis = Genesis::with_protocol_version(regions.collect(), version)
         .expect("the size is within the limits");
     let machines = genesis.region_ids().zip(keys).map(|(region, keys)| {

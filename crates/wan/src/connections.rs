@@ -14,10 +14,9 @@ use crate::error::SessionError;
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
 pub(crate) const CONNECTION_COUNT: usize = 3;
 /// The index of a connection that belongs to no session, but [tests the path](crate::reachability).
-/// Endpoints below version 3 refuse it.
 pub(crate) const REACHABILITY_INDEX: usize = CONNECTION_COUNT;
 
-/// Starts the nonce of a [`AttemptKind::Long`] attempt. Earlier releases take it for a random one.
+/// Starts the nonce of a [`AttemptKind::Long`] attempt.
 const LONG_ATTEMPT_PREFIX: [u8; 8] = [0; 8];
 
 /// How long both ends wait for an attempt.

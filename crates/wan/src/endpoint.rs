@@ -59,10 +59,9 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    /// Returns what follows this end's hello in a session of `version`.
-    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
-        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
-        authenticator.map_or_else(Vec::new, |it| it.create_proof())
+    /// Returns what follows this end's hello.
+    pub fn create_proof(&self) -> Vec<u8> {
+        self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
     }
 
     pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
@@ -81,7 +80,8 @@ impl Peer {
 
 pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
     // rustls selects the server's first name that the client offers.
-    let names = (1..=config.max_version).rev().map(|version| format!("{ALPN_PREFIX}{version}"));
+    let versions = config.min_version..=config.max_version;
+    let names = versions.rev().map(|version| format!("{ALPN_PREFIX}{version}"));
     config.server_tls.alpn_protocols = names.map(String::into_bytes).collect();
     config.client_tls.alpn_protocols = config.server_tls.alpn_protocols.clone();
     let client_config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config.client_tls)?));

@@ -44,7 +44,12 @@ pub(crate) enum SessionError {
     #[error(transparent)]
     Connect(#[from] quinn::ConnectError),
     #[error(transparent)]
-    Connection(#[from] quinn::ConnectionError),
+    Connection(quinn::ConnectionError),
+    #[error(
+        "the peer has no protocol version in common with this release; upgrade a region of a \
+         release before 0.3 (docs/upgrading.md)"
+    )]
+    NoCommonVersion,
     #[error("cannot write a stream: {0}")]
     Write(#[from] quinn::WriteError),
     #[error("cannot finish a stream: {0}")]
@@ -82,6 +87,21 @@ pub(crate) enum SessionError {
     Deactivated,
 }
 
+impl From<quinn::ConnectionError> for SessionError {
+    fn from(error: quinn::ConnectionError) -> Self {
+        let code = match &error {
+            quinn::ConnectionError::ConnectionClosed(close) => close.error_code,
+            quinn::ConnectionError::TransportError(error) => error.code,
+            _ => return Self::Connection(error),
+        };
+        let alert = rustls::AlertDescription::NoApplicationProtocol;
+        match code == quinn::TransportErrorCode::crypto(alert.into()) {
+            true => Self::NoCommonVersion,
+            false => Self::Connection(error),
+        }
+    }
+}
+
 impl SessionError {
     /// Returns whether the error indicates a misconfiguration or a bug, as opposed to an outage,
     /// an inactive replica or a lost race between attempts.
@@ -95,6 +115,7 @@ impl SessionError {
             ),
             Self::Connection(TransportError(_))
             | Self::Connect(_)
+            | Self::NoCommonVersion
             | Self::Identity { .. }
             | Self::Unlisted(_)
             | Self::Expired

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 
-/// Makes and checks the proofs that hellos carry from version 2 on.
+/// Makes and checks the proofs that hellos carry.
 pub trait Authenticate: Send + Sync {
     /// Returns the proof for this replica's certificate.
     fn create_proof(&self) -> Vec<u8>;
 
-    /// Checks the `proof`, which is empty in version 1, of the (region, replica) in `certificate`.
+    /// Checks the `proof` of the (region, replica) in `certificate`.
     /// [`Wan::set_directory`](crate::Wan::set_directory) repeats the check for a session's peer.
     fn check_proof(&self, replica: (u8, u8), certificate: &[u8], proof: &[u8]) -> Standing;
 

@@ -95,7 +95,7 @@ impl Session {
         let Candidate { connections, remote, identity, confirmation } = candidate;
         let mut tasks = JoinSet::new();
         if let Some(stream) = confirmation {
-            tasks.spawn(local.write(peer.create_proof(connections.get_version()), stream));
+            tasks.spawn(local.write(peer.create_proof(), stream));
         }
         if let Some(authenticator) = &peer.authenticator {
             let validity = authenticator.get_remaining_validity(&identity.certificate);

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
-use zledger_config::get_replica_server_name;
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
+use zledger_types::ProtocolVersion;
 
 use crate::credentials::create_credential;
+use crate::credentials::listing::{create_proof, dial_peer_port, send_proof};
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const SENDER_COUNT: usize = 6;
@@ -136,14 +137,12 @@ fn list_field(report: &Value, field: &str) -> Vec<Value> {
 
 /// Returns whether the replica port of `target` keeps a connection with `dialler`'s certificate.
 async fn is_accepted(cluster: &TestCluster, dialler: &ReplicaName, target: &ReplicaName) -> bool {
-    let mut tls = cluster.load_config(dialler).load_client_tls().unwrap();
-    tls.alpn_protocols = vec![b"zledger-peer/2".to_vec()];
-    let socket = tokio::net::TcpStream::connect(cluster.load_config(target).peer_address);
-    let name = get_replica_server_name(&target.region, target.index).try_into().unwrap();
-    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
-    let mut stream = connector.connect(name, socket.await.unwrap()).await.unwrap();
-    _ = stream.flush().await;
-    tokio::time::timeout(Duration::from_secs(1), stream.read_u8()).await.is_err()
+    let (config, address) =
+        (cluster.load_config(dialler), cluster.load_config(target).peer_address);
+    let mut stream =
+        dial_peer_port(&config, (target.index, address), ProtocolVersion::LATEST).await.unwrap();
+    send_proof(&mut stream, create_proof(&config)).await;
+    tokio::time::timeout(Duration::from_secs(1), stream.read_to_end(&mut Vec::new())).await.is_err()
 }
 
 #[tokio::test]

@@ -56,13 +56,6 @@ impl<L: LogSource> Consensus<L> {
             | MemberMask::from_iter(is_connected.then_some(member));
     }
 
-    /// Records whether `member` may run release 0.2 or earlier, which cannot decode an attestation
-    /// notice. This member's attestation does not count in the election of such a candidate.
-    pub fn set_legacy(&mut self, member: u8, is_legacy: bool) {
-        self.legacy_members = self.legacy_members.without(member)
-            | MemberMask::from_iter(is_legacy.then_some(member));
-    }
-
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {

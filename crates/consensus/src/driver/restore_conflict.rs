@@ -58,21 +58,6 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Draws on the announcement of `peer`, because releases 0.1 and 0.2 send no `Body::LogEnd`.
-    pub(super) fn infer_log_end(&mut self, peer: Sender) {
-        let restore_term = self.get_position(self.raft.raft_log.last_index()).term;
-        if peer.term == 0 {
-            self.handle_log_end(peer, Position::default(), 0);
-        } else if self.ends_with_restore()
-            && !self.list_required_voters().contains(peer.member)
-            && (restore_term..=self.raft.term).contains(&peer.term)
-        {
-            // A learner takes no part in elections, so only this restore or a later leader gives it
-            // such a term.
-            self.election.restore.contained_peers.insert(peer.member, peer.incarnation);
-        }
-    }
-
     /// Compares the log of `peer`, which ends at `end`, with this member's, if that is restored.
     /// `max_term` bounds the term of a restore's entry that follows `end`.
     pub(super) fn handle_log_end(&mut self, peer: Sender, end: Position, max_term: u64) {

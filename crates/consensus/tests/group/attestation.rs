@@ -3,7 +3,7 @@
 use zledger_consensus::{DiskOrigin, Promise, Resumption, Trust};
 
 use crate::checker::Checker;
-use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
+use crate::cluster::{Cluster, Options};
 use crate::disk::Disk;
 use crate::voter_wait::list_resumptions;
 
@@ -125,43 +125,6 @@ fn attestation_resumes_commits_beside_stalled_disks() {
         assert!(list_resumptions(&cluster).len() > mark_count, "no mark, seed {seed}");
         cluster.get_member(stalled).is_sync_stalled = false;
         cluster.assert_convergence();
-    }
-}
-
-/// A candidate of release 0.2 receives no notice, so it would not mark its election.
-#[test]
-fn attested_disk_elects_a_candidate_of_an_earlier_release_only_after_its_upgrade() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
-        cluster.crash_members(&[0, 1, 2]);
-        attest_empty_disk(&mut cluster, 1);
-        cluster.get_process(1).consensus.set_legacy(0, true);
-        cluster.start_members(&[0]);
-        for _ in 0..10 * u64::from(cluster.options.election_ticks) * STEPS_PER_TICK {
-            for packets in cluster.network.values_mut() {
-                packets.retain(|it| !it.message.is_attestation_notice());
-            }
-            cluster.run_step();
-            assert_eq!(cluster.find_leader(), None, "unmarked election, seed {seed}");
-        }
-        cluster.get_process(1).consensus.set_legacy(0, false);
-        cluster.assert_convergence();
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
-    }
-}
-
-#[test]
-fn attested_member_with_a_current_log_is_elected_by_a_voter_of_an_earlier_release() {
-    for seed in 0..10 {
-        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
-        cluster.crash_members(&[0, 2]);
-        cluster.cut_power(&[1]);
-        cluster.start_members(&[0, 1]);
-        cluster.get_process(1).consensus.set_legacy(0, true);
-        cluster.get_process(1).consensus.attest_disk();
-        cluster.assert_convergence();
-        assert_eq!(cluster.find_leader(), Some(1));
-        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
     }
 }
 

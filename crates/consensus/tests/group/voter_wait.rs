@@ -226,7 +226,8 @@ fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
     cluster.assert_convergence();
 }
 
-fn assert_marked_election_by_empty_disk(reports_attestation: bool) {
+#[test]
+fn election_by_an_attested_empty_disk_is_marked() {
     for seed in 0..10 {
         let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
         cluster.crash_members(&[2]);
@@ -239,7 +240,6 @@ fn assert_marked_election_by_empty_disk(reports_attestation: bool) {
         cluster.wait_until(|cluster| {
             for packets in cluster.network.values_mut() {
                 packets.retain(|it| it.from == 0 || it.message.create_abstention(0, 0).is_none());
-                packets.retain(|it| reports_attestation || !it.message.is_attestation_notice());
             }
             cluster.find_leader().is_some()
         });
@@ -247,18 +247,6 @@ fn assert_marked_election_by_empty_disk(reports_attestation: bool) {
         let marks = list_resumptions(&cluster);
         assert_eq!(marks, [Resumption::Unconfirmed; 2], "marks of the election, seed {seed}");
     }
-}
-
-#[test]
-fn election_by_an_attested_empty_disk_is_marked() {
-    assert_marked_election_by_empty_disk(true);
-}
-
-/// A known issue: an attested voter of release 0.2 sends the same messages as a proven one.
-#[test]
-#[should_panic(expected = "marks of the election")]
-fn election_by_an_attested_empty_disk_of_an_earlier_release_is_marked() {
-    assert_marked_election_by_empty_disk(false);
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! A holder can only pin a checkpoint at which it stops, so the leader gives all of them the same
 //! target, and keeps it until it is readable or evidently out of reach.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zledger_types::{Control, RegionId, RegionView};
@@ -64,13 +63,6 @@ impl Coordinator {
         let send_target_at_ms = self.holders.get(&holder).map_or(0, |old| old.send_target_at_ms);
         let progress = HolderProgress { status, heard_at_ms: now_ms, send_target_at_ms };
         self.holders.insert(holder, progress);
-    }
-
-    /// Lists the responsive holders, from the one with the newest checkpoint.
-    pub fn list_holders(&self) -> Vec<u8> {
-        let mut holders: Vec<_> = self.holders.keys().copied().collect();
-        holders.sort_by_key(|holder| Reverse(self.holders[holder].status.checkpoints.last()));
-        holders
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {

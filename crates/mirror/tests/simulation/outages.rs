@@ -1,9 +1,6 @@
 //! Neither an outage nor a minority's crash gets a remote read refused.
 
-use zledger_mirror::MirrorOutput;
 use zledger_storage::{Disk, MemoryDisk};
-use zledger_types::Now;
-use zledger_types::encoding::Tag;
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::{ALL_REGIONS, LARGE_CHANGE_COUNT, start_loaded_cluster};
@@ -70,39 +67,6 @@ fn reads_continue_while_every_disk_is_replaced_in_an_outage() {
         cluster.regions[cut_off_region].is_cut_off = false;
         cluster.run_until_current(6000, ALL_REGIONS);
     }
-}
-
-/// A leader of release 0.2 replaces a crashed holder only with a replica that reports `Standby`.
-#[test]
-fn replica_that_an_earlier_leader_removes_can_replace_a_holder() {
-    // The variant indexes of the released wire format.
-    const STATUS: u8 = 0;
-    const STANDBY: u8 = 3;
-    const ASSIGNMENT: u8 = 4;
-    let mut cluster = start_loaded_cluster(&[200; 3]);
-    let mut now_ms = cluster.now_ms;
-    let (mirror, _) = cluster.regions[0].replicas[3].process.as_mut().unwrap();
-    for (leader_term, assignment, expected) in [
-        (10, (10u64, 1u64, vec![0u8, 1, 2], vec![3u8]), STANDBY),
-        (10, (10, 2, vec![0, 1, 2], vec![]), STANDBY),
-        (10, (10, 3, vec![0, 3, 4], vec![]), STATUS),
-        (10, (10, 1, vec![0, 1, 2], vec![3]), STATUS),
-        (10, (10, 4, vec![0, 1, 2], vec![3]), STANDBY),
-        (11, (10, 5, vec![0, 1, 2], vec![3]), STATUS),
-    ] {
-        now_ms += 1000;
-        let now = Now { monotonic_us: now_ms * 1000, unix_ms: now_ms };
-        let mut payload = vec![Tag::MirrorMessage as u8, 1, ASSIGNMENT];
-        postcard::to_extend(&assignment, &mut payload).unwrap();
-        mirror.handle_leader(Some(0), leader_term);
-        mirror.handle_replica_message(now, 0, payload.into());
-        let variants = mirror.poll_output(now).unwrap().into_iter().filter_map(|it| match it {
-            MirrorOutput::SendToReplica(0, payload) => Some(payload[2]),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(variants), [expected], "{assignment:?}");
-    }
-    assert!(cluster.can_serve(0, 3));
 }
 
 /// The heads from before the cut reach a checkpoint only after the leaders have changed.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::{MemberMask, Status};
-use zledger_types::{LATEST_HEIGHT, ProtocolVersion};
+use zledger_types::LATEST_HEIGHT;
 
 use self::fitness::Impairment;
 pub(crate) use self::fitness::Resource;
@@ -216,10 +216,7 @@ impl Node {
             self.probe_regions(&fitness, ports);
         }
         for peer in membership.get_current().list_voters().filter(|&it| it != replica) {
-            // An earlier release reports nothing, and counts as healthy.
-            if context.peer_versions.get_version(peer).is_some_and(|it| it < ProtocolVersion::V3) {
-                self.handover.followers.entry(peer).or_default();
-            } else if status.is_leader || status.leader == Some(peer) {
+            if status.is_leader || status.leader == Some(peer) {
                 self.send_message(peer, NodeMessage::Fitness(fitness.clone()), ports);
             }
         }

@@ -24,9 +24,9 @@ pub enum NodeInput {
     Disconnected(u8),
     /// The connection to the replica has agreed on the version, or has ended.
     PeerVersion(u8, Option<ProtocolVersion>),
-    /// Whether the replica may run release 0.2 or earlier: it did at the last handshake, or there
-    /// has been none.
-    PeerLegacy(u8, bool),
+    /// Whether the last handshake with the replica failed because its release supports no version
+    /// from [`ProtocolVersion::MIN_PEER`] on.
+    PeerOutdated(u8, bool),
     /// Whether the replica's port accepts connections, which it does from the start of its process.
     PeerListening(u8, bool),
     /// The write batches up to this number are durable.

@@ -157,16 +157,7 @@ impl Node {
     }
 
     fn send_answer(&mut self, ((replica, submission_id), answer): Answer, ports: &impl Ports) {
-        let fallback = match answer {
-            Err(SubmitError::Limited(_)) => Some(SubmitError::Overloaded),
-            Err(SubmitError::UndecidableDeadline) => Some(SubmitError::StaleLookup),
-            _ => None,
-        };
         self.send_message(replica, NodeMessage::Answer(submission_id, answer), ports);
-        // A replica whose version lacks `answer` gets only this one, and any other ignores it.
-        if let Some(error) = fallback {
-            self.send_answer(((replica, submission_id), Err(error)), ports);
-        }
     }
 
     fn tick(&mut self, now: Now) {
@@ -233,7 +224,7 @@ impl Node {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
         self.fanout.release(now_us, |to, message| {
-            let message = match self.context.get_creation_time_for(to) {
+            let message = match self.context.cluster_id.get_creation_time_ms() {
                 Some(time_ms) => NodeMessage::ClusterConsensus(time_ms, message),
                 None => NodeMessage::Consensus(message),
             };
@@ -268,8 +259,8 @@ impl Actor for Node {
             NodeInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);
             }
-            NodeInput::PeerLegacy(replica, is_legacy) => {
-                self.consensus.set_legacy(replica, is_legacy);
+            NodeInput::PeerOutdated(replica, is_outdated) => {
+                self.context.peer_versions.set_outdated(replica, is_outdated);
             }
             NodeInput::PeerListening(replica, is_listening) => {
                 self.consensus.set_connected(replica, is_listening);

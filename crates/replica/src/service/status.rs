@@ -112,16 +112,10 @@ impl<P: Ports> Service<P> {
     }
 
     fn describe_leader_wait(&self) -> String {
-        let versions = &self.context.peer_versions;
-        let mut legacy = versions.list_replicas();
-        legacy.retain(|&it| versions.get_version(it).is_some_and(|it| it < ProtocolVersion::V3));
-        if legacy.is_empty() || self.context.health.get_unrecorded_attestation().is_none() {
-            return "a leader, which needs a majority of the region".to_owned();
+        match self.context.peer_versions.describe_outdated_replicas() {
+            Some(cause) => format!("a leader; {cause}"),
+            None => "a leader, which needs a majority of the region".to_owned(),
         }
-        format!(
-            "a leader; this disk's attestation cannot elect replicas {legacy:?}, which run release \
-             0.2.0 or earlier, so upgrade them (docs/storage.md, Attestation)"
-        )
     }
 
     /// Returns what the replica waits for before it is ready.

@@ -6,18 +6,15 @@ use zledger_consensus::{Entry, Resumption};
 use zledger_merkle::Frontier;
 use zledger_replica::decode_block;
 use zledger_types::encoding::Format;
-use zledger_types::{Command, Control, ProtocolVersion, RegionId};
+use zledger_types::{Command, Control, RegionId};
 
 use super::Checker;
 
 impl Checker {
     /// Returns whether `region` had an unproven election after its first block with a payload, and
-    /// above its head in the latest checkpoint that it knows. Protocol version 1 ignores that.
+    /// above its head in the latest checkpoint that it knows.
     pub fn may_have_lost_vote(&self, region: RegionId) -> bool {
         let chain = &self.chains[region.index()];
-        if chain.activated_version.max(self.genesis.protocol_version()) == ProtocolVersion::V1 {
-            return false;
-        }
         let checkpoint = self.get_checkpoint(chain.checkpoint_tree.size());
         let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(region));
         chain.entries.iter().skip_while(|entry| entry.payload.is_empty()).any(|entry| {
