@@ -310,7 +310,7 @@ async fn import_larger_than_the_outbox_completes() {
         (0..45).map(|number| format!("sg:1:1,fra:1:1,1,{CURRENCY},Invoice {number}\n")).collect();
     let table = format!("debit_account,credit_account,amount,currency,reference\n{rows}");
     std::fs::write(cluster.get_directory().join("payments.csv"), table).unwrap();
-    cluster.run_text("transfer import payments.csv --timeout 60").await;
+    cluster.run_text("transfer import payments.csv --label invoices --timeout 60").await;
     assert_eq!(cluster.get_balances("sg:1:1").await.0, 55);
     cluster.check_invariants().await;
 }

@@ -11,7 +11,9 @@ use zledger_client::{
 use zledger_types::Genesis;
 
 use super::{
-    FileArguments, Item, Options, Rows, load_genesis, parse_account, parse_currency,
+    FileArguments, Item, Options, Rows,
+    completeness::describe_truncation,
+    load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
     sender::{RowResult, Sender},
     table::{Column, Table},
@@ -21,6 +23,7 @@ const COLUMNS: [Column; 2] = [
     Column { names: &["id", "account", "account_id"], is_required: true },
     Column { names: &["currency"], is_required: true },
 ];
+const ID_COLUMN_INDEX: usize = 0;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -37,7 +40,7 @@ pub(in crate::client) async fn run(options: &Options, Arguments { file }: Argume
     let results = if file.dry_run {
         vec![RowResult::Valid; rows.items.len()]
     } else {
-        sender.send_rows(&[], reporter.get_receipt_file()).await?
+        sender.send_rows(reporter.get_receipt_file()).await?
     };
     reporter.write_results(&rows, &results)?;
     check_results(&rows.lines, &results)
@@ -56,6 +59,9 @@ fn parse_rows(table: &Table<2>, genesis: &Genesis) -> Result<Rows<OpenAccountReq
         rows.push_row(line, OpenAccountRequest { id, currency: currency.code().into() });
         Ok(())
     })?;
+    if table.find_unterminated_column() == Some(ID_COLUMN_INDEX) {
+        return Err(describe_truncation(&rows.lines, "id"));
+    }
     Ok(rows)
 }
 

@@ -21,7 +21,7 @@ pub enum DecimalSeparator {
 
 impl DecimalSeparator {
     /// Returns the only separator under which `text` is a number, if there is exactly one.
-    fn infer(text: &str) -> Option<Self> {
+    pub fn infer(text: &str) -> Option<Self> {
         match (Self::Point.split_number(text), Self::Comma.split_number(text)) {
             (Some(_), None) => Some(Self::Point),
             (None, Some(_)) => Some(Self::Comma),
@@ -30,7 +30,7 @@ impl DecimalSeparator {
     }
 
     /// Returns the whole part, with its thousands separators, and the fraction.
-    fn split_number(self, text: &str) -> Option<(&str, &str)> {
+    pub fn split_number(self, text: &str) -> Option<(&str, &str)> {
         let (decimal, grouping) = if self == Self::Point { ('.', ',') } else { (',', '.') };
         let (whole, fraction) = match text.split_once(decimal) {
             Some((whole, fraction)) => (whole, Some(fraction).filter(|it| is_digits(it))?),

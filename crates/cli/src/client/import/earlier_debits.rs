@@ -1,4 +1,4 @@
-//! A search of the ledger's history, for earlier imports that no id leads to.
+//! A search of the ledger's history, for imports by earlier releases that no id leads to.
 //!
 //! It reads everything that the user has not excluded, or fails. It never reports that there is no
 //! match in a history of which it has read only a part.
@@ -14,7 +14,8 @@ use tokio::sync::RwLock;
 use zledger_client::{
     FeedQuery, StatementQuery,
     api::{
-        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, ProblemCode, TransferRequest, Uuid,
+        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, Position, ProblemCode,
+        TransferRequest, Uuid,
     },
 };
 
@@ -28,12 +29,11 @@ const FIRST_PAGE_ITEMS: usize = 32;
 
 #[derive(Args)]
 pub struct SearchArguments {
-    /// Without an id column: search only the payers' debits of this many days for an earlier
-    /// import of changed rows. 0 searches nothing [default: the whole history]
+    /// On a ledger from before release 0.4.0: search only the debits of this many days for imports
+    /// by earlier releases. 0 searches nothing [default: the whole history]
     #[arg(long, value_name = "DAYS")]
     search_days: Option<u16>,
-    /// Without an id column: refuse the import if that search needs more entries of one bank and
-    /// region
+    /// Refuse the import if that search needs more entries of one bank and region
     #[arg(long, value_name = "COUNT", default_value_t = 5_000_000)]
     max_search_entries: usize,
 }
@@ -59,9 +59,10 @@ pub struct Debit {
     pub reference: Option<String>,
 }
 
-/// Calls `find_match` with non-empty pages of debits, and returns one of its matches.
+/// Calls `find_match` with non-empty pages of debits, and returns one of its matches. Each of
+/// `lanes` has the last block height to search.
 pub async fn search_debits<T>(
-    lanes: impl Iterator<Item = &Lane>,
+    lanes: impl Iterator<Item = (&Lane, u64)>,
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
@@ -74,9 +75,10 @@ pub async fn search_debits<T>(
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
-    let searches = lanes.map(async |lane| {
+    let searches = lanes.map(async |(lane, max_height)| {
         let search = LaneSearch {
             lane,
+            max_height,
             find_match: &find_match,
             progress: &progress,
             max_entry_count: arguments.max_search_entries,
@@ -98,6 +100,7 @@ pub async fn search_debits<T>(
 
 struct LaneSearch<'a, F> {
     lane: &'a Lane,
+    max_height: u64,
     find_match: &'a F,
     progress: &'a ProgressBar,
     max_entry_count: usize,
@@ -112,6 +115,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
         loop {
             let page = self.lane.client.get_events(&self.lane.region, &query).await?;
             let entry_count = page.events.len();
+            let is_last = page.events.last().is_some_and(|it| self.is_past_end(&it.position));
             let events = page.events.into_iter();
             let events = events.filter(|it| matches!(it.kind, EntryKind::Debit | EntryKind::Hold));
             let debits = events.filter_map(|it| {
@@ -127,7 +131,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
-            if found.is_some() || !page.has_more {
+            if found.is_some() || is_last || !page.has_more {
                 return Ok(found);
             }
             query.cursor = Some(page.next_cursor);
@@ -157,6 +161,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
                 result => result?,
             };
             let entry_count = page.entries.len() + page.open_holds.len();
+            let is_last = page.entries.last().is_some_and(|it| self.is_past_end(&it.position));
             let debits = page.entries.into_iter().filter_map(|it| {
                 let (payer, payee, amount) = (payer.clone(), it.counterparty?, it.amount);
                 Some(Debit {
@@ -170,11 +175,15 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
-            if found.is_some() || page.next_cursor.is_none() {
+            if found.is_some() || is_last || page.next_cursor.is_none() {
                 return Ok(found);
             }
             (query.cursor, query.limit) = (page.next_cursor, Some(MAX_PAGE_ITEMS));
         }
+    }
+
+    fn is_past_end(&self, position: &Position) -> bool {
+        *position.region == *self.lane.region && position.height > self.max_height
     }
 
     /// `entry_count` is the size of the page that has `debits`.
@@ -187,7 +196,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
         self.progress.inc(entry_count as u64);
         ensure!(
             self.entry_count.get() <= self.max_entry_count,
-            "cannot check whether an earlier import paid these rows in a changed form: bank {} has \
+            "cannot check whether an earlier release imported these rows: bank {} has \
              more than {} entries to search in {}.\n  \
              Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
              it repeats none; or pass a higher --max-search-entries.",
@@ -195,7 +204,7 @@ impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
             self.max_entry_count,
             self.lane.region
         );
-        let debits: Vec<_> = debits.collect();
+        let debits: Vec<_> = debits.filter(|it| it.height <= self.max_height).collect();
         if debits.is_empty() { Ok(None) } else { (self.find_match)(self.lane, &debits).await }
     }
 }

@@ -1,31 +1,26 @@
 //! Records in the ledger which file was imported under a `--label`.
 //!
-//! A row's id depends on its content, so an edited row is a new payment, and only the user knows
-//! whether it replaces one that was paid. An import therefore first sends a marker to each of its
+//! A row's id depends on its content, so an edited row would be a new payment. A label is therefore
+//! bound to its rows, and a later file can only add to them. An import first sends a marker to each of its
 //! banks and regions, whose id is derived from the label and whose note has digests of the file and
 //! of the label's spelling. Of two concurrent imports, only one can record that id. A label
 //! whose folded form differs from its normalized one also has a marker under the folded form.
 
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, HashSet},
-};
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use zledger_client::{
     Client,
-    api::{TransferRequest, Uuid},
+    api::{Position, TransferRequest, Uuid},
 };
 use zledger_types::{Genesis, ProtocolVersion};
 
 use super::{
     Rows,
-    derived_ids::compute_id,
+    derived_ids::{DERIVED_ID_VERSION, compute_id},
     earlier_debits::{Debit, SearchScope, search_debits},
-    label_spellings::{
-        fold_label, list_likely_spellings, list_other_marker_names, normalize_label,
-    },
+    label_spellings::{fold_label, list_other_marker_names, normalize_label},
     markers::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
@@ -38,8 +33,6 @@ const MARKER_DOMAIN: &str = "zledger import label 1";
 const MARKERS_PER_LOOKUP: u64 = 64;
 /// Precedes the digest of the spelling in a note. Release 0.2.0 wrote neither.
 const SPELLING_SEPARATOR: &str = "; label ";
-/// The UUID version of derived ids.
-const DERIVED_ID_VERSION: usize = 8;
 
 /// The rows of one file under a label.
 pub struct LabeledImport<'a> {
@@ -60,11 +53,10 @@ pub struct LabeledImport<'a> {
 #[derive(Default)]
 struct Markers {
     count: u64,
-    is_last_of_this_file: bool,
+    /// The first part of the last marker's note.
+    last_file_note: Option<String>,
     has_other_spelling: bool,
     lacks_folded_marker: bool,
-    /// The height of the first marker that does not say how the label was spelled.
-    unknown_spelling_height: Option<u64>,
 }
 
 /// The markers that must be recorded before the first row is sent.
@@ -73,12 +65,6 @@ pub struct NewMarkers<'a> {
     markers: Vec<(&'a Lane, TransferRequest)>,
     /// Whether the rows may be sent only if no other file has the label.
     requires_new_label: bool,
-}
-
-/// How an earlier import spelled the label.
-enum Spelling {
-    Same,
-    Other,
 }
 
 impl<'a> LabeledImport<'a> {
@@ -108,40 +94,44 @@ impl<'a> LabeledImport<'a> {
             rows,
             other_lanes: other_lanes.collect(),
             may_have_unmarked_imports: genesis.protocol_version() == ProtocolVersion::V1,
-            file_note: format!("file {:032x}", compute_file_digest(&rows.items)),
+            file_note: format_file_note(rows.items.iter().map(|row| row.id)),
             spelling_digest: format!("{:032x}", compute_digest(label)),
         }
     }
 
-    /// Fails if a row is not recorded, and the label had another spelling or, without
-    /// `--allow-new-rows`, was last used for another file. Also fails if it cannot find out.
-    pub async fn check_rows(&self) -> Result<NewMarkers<'a>> {
+    /// Returns the positions of the rows that are recorded, by their indexes, and the markers that the
+    /// others need. Fails if the label is bound to other rows, or if it cannot find out.
+    pub async fn check_rows(&self) -> Result<(BTreeMap<usize, Position>, NewMarkers<'a>)> {
         let lanes = self.sender.list_lanes();
         let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
         let markers = try_join_all(reads).await?;
-        let recorded = self.sender.find_recorded_rows().await?;
-        let indexes = 0..self.rows.items.len();
-        let new_indexes: Vec<_> = indexes.filter(|index| !recorded.contains_key(index)).collect();
-        if new_indexes.is_empty() {
-            return Ok(NewMarkers::default());
+        let has_marker = markers.iter().any(|it| it.count > 0);
+        let recorded = match has_marker || self.may_have_unmarked_imports {
+            true => self.sender.find_recorded_rows().await?,
+            false => BTreeMap::new(),
+        };
+        if recorded.len() == self.rows.items.len() {
+            return Ok((recorded, NewMarkers::default()));
         }
         ensure!(!markers.iter().any(|it| it.has_other_spelling), self.describe_other_spelling());
-        let has_other_file = markers.iter().any(|it| it.count > 0 && !it.is_last_of_this_file);
-        let allows_new_rows = self.arguments.allow_new_rows;
+        let other_notes = markers.iter().filter_map(|it| it.last_file_note.as_ref());
+        let other_notes: HashSet<_> = other_notes.filter(|&it| *it != self.file_note).collect();
         // A marker alone does not show that its import passed the check of the other regions.
-        let requires_new_label = !allows_new_rows && recorded.is_empty();
-        let has_unmarked_row = !recorded.is_empty() && markers.iter().all(|it| it.count == 0);
-        if (!allows_new_rows && (has_other_file || has_unmarked_row))
+        let requires_new_label = recorded.is_empty();
+        if self.arguments.allow_new_rows {
+            let recorded_note = format_file_note(recorded.keys().map(|&it| self.rows.items[it].id));
+            ensure!(
+                !recorded.is_empty()
+                    && other_notes.iter().all(|&note| *note == recorded_note)
+                    && (has_marker || !self.has_unmarked_row_of_other_file().await?),
+                self.describe_missing_rows(recorded.len())
+            );
+        } else if !other_notes.is_empty()
+            || !(has_marker || requires_new_label)
             || (requires_new_label && self.has_marker_in_other_region().await?)
+            || (requires_new_label && self.has_unmarked_row_of_other_file().await?)
         {
-            bail!(self.describe_new_rows(&new_indexes));
-        }
-        if allows_new_rows || requires_new_label {
-            match self.find_earlier_spelling(&markers, &new_indexes).await? {
-                Some(Spelling::Same) => bail!(self.describe_new_rows(&new_indexes)),
-                Some(Spelling::Other) => bail!(self.describe_other_spelling()),
-                None => {}
-            }
+            bail!(self.describe_new_rows(&recorded));
         }
         let note = [&self.file_note, SPELLING_SEPARATOR, &self.spelling_digest].concat();
         let mut new_markers = Vec::new();
@@ -149,12 +139,13 @@ impl<'a> LabeledImport<'a> {
             let ids = [
                 old.lacks_folded_marker
                     .then(|| compute_marker_id(MARKER_DOMAIN, 0, &fold_label(self.label))),
-                (!old.is_last_of_this_file).then(|| self.compute_marker_id(old.count)),
+                (old.last_file_note.as_ref() != Some(&self.file_note))
+                    .then(|| self.compute_marker_id(old.count)),
             ];
             new_markers
                 .extend(ids.into_iter().flatten().map(|id| (lane, build_marker(lane, id, &note))));
         }
-        Ok(NewMarkers { markers: new_markers, requires_new_label })
+        Ok((recorded, NewMarkers { markers: new_markers, requires_new_label }))
     }
 
     /// Sends the markers in one order, so that two imports with the same regions do not both fail.
@@ -181,18 +172,31 @@ impl<'a> LabeledImport<'a> {
         )
     }
 
-    fn describe_new_rows(&self, indexes: &[usize]) -> String {
+    fn describe_new_rows(&self, recorded: &BTreeMap<usize, Position>) -> String {
+        let row_count = self.rows.items.len();
+        let first_index = (0..row_count).find(|index| !recorded.contains_key(index));
         format!(
-            "the label {:?} was used before, and {} of {} rows, from line {} on, are not known to \
-             be in that file. A row that differs in any way, even in an invisible character or its \
-             deadline, would be paid again.\n  \
-             If those rows are further payments, pass --allow-new-rows, or import them under a new \
-             --label.\n  \
-             If they are payments of the earlier file, import that file.",
+            "the label {:?} was used before, and {} of {row_count} rows, from line {} on, are not \
+             known to be in that file. A row that differs in any way, even in an invisible character \
+             or its deadline, would be paid again.\n  \
+             If they are payments of the earlier file, import that file, and spell the label as \
+             before.\n  \
+             If they are further payments, add them to that file and pass --allow-new-rows, or \
+             import only them under a new --label.",
             self.label,
-            indexes.len(),
-            self.rows.items.len(),
-            self.rows.lines[indexes[0]]
+            row_count - recorded.len(),
+            self.rows.lines[first_index.expect("a row is not recorded")]
+        )
+    }
+
+    fn describe_missing_rows(&self, recorded_count: usize) -> String {
+        format!(
+            "--allow-new-rows only adds rows to a finished import, but the {recorded_count} rows of \
+             this file that are recorded under the label {:?} are not that label's last file. A \
+             changed row, or a row under another spelling of the label, would be paid again.\n  \
+             Check the label, finish its import, and keep each of its rows unchanged; or import \
+             only the further payments under a new --label, without --allow-new-rows.",
+            self.label
         )
     }
 
@@ -224,13 +228,9 @@ impl<'a> LabeledImport<'a> {
                 let Some(marker) = marker else { return Ok(markers) };
                 let mut parts = get_note(&marker).split(SPELLING_SEPARATOR);
                 markers.count += 1;
-                markers.is_last_of_this_file = parts.next() == Some(&self.file_note);
-                match parts.next() {
-                    Some(digest) => markers.has_other_spelling |= digest != self.spelling_digest,
-                    None => {
-                        _ = markers.unknown_spelling_height.get_or_insert(marker.position.height)
-                    }
-                }
+                markers.last_file_note = parts.next().map(str::to_owned);
+                markers.has_other_spelling |=
+                    parts.next().is_some_and(|digest| digest != self.spelling_digest);
             }
         }
     }
@@ -263,65 +263,28 @@ impl<'a> LabeledImport<'a> {
         Ok(false)
     }
 
-    /// Searches the debits for what the `markers` of the file's lanes cannot show: an import by
-    /// release 0.1.0, or the spelling of one by 0.2.0. `--allow-new-rows` accepts the same spelling.
-    async fn find_earlier_spelling(
-        &self,
-        markers: &[Markers],
-        new_indexes: &[usize],
-    ) -> Result<Option<Spelling>> {
-        let lanes = self.sender.list_lanes();
-        let heights = lanes.iter().zip(markers).filter_map(|(lane, markers)| {
-            Some(((lane.bank, lane.region.clone()), markers.unknown_spelling_height?))
-        });
-        let unknown_spelling_heights: BTreeMap<_, _> = heights.collect();
-        if !self.may_have_unmarked_imports && unknown_spelling_heights.is_empty() {
-            return Ok(None);
+    /// Searches the debits for a row that release 0.1.0 paid under the label, and that this file lacks.
+    async fn has_unmarked_row_of_other_file(&self) -> Result<bool> {
+        if !self.may_have_unmarked_imports {
+            return Ok(false);
         }
-        let allows_new_rows = self.arguments.allow_new_rows;
-        let new_rows = new_indexes.iter().map(|&index| &self.rows.items[index]);
-        let new_ids: HashSet<_> = new_rows.clone().map(|row| row.id).collect();
-        let new_credits: HashSet<_> = new_rows.map(|it| (&it.credit_account, &it.amount)).collect();
         let file_ids: HashSet<_> = self.rows.items.iter().map(|row| row.id).collect();
-        let spellings = LazyCell::new(|| list_likely_spellings(self.label));
-        let find_spelling = async |lane: &Lane, debits: &[Debit]| {
-            let debits = debits.iter().filter(|it| {
-                it.id.get_version_num() == DERIVED_ID_VERSION
-                    && !file_ids.contains(&it.id)
-                    && (!allows_new_rows || new_credits.contains(&(&it.payee, &it.amount)))
-            });
-            let ids: Vec<_> = debits.map(|debit| debit.id).collect();
-            let debits = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
-            let marker_height = unknown_spelling_heights.get(&(lane.bank, lane.region.clone()));
-            let mut tried_heights = HashSet::new();
-            for debit in debits.into_iter().flatten().filter(|it| it.iso20022.is_none()) {
-                let (height, debit) = (debit.position.height, TransferRequest::from(debit));
-                let has_label = |label: &str| debit.id == compute_id(label, &debit, 0);
-                if has_label(self.label) && !allows_new_rows {
-                    return Ok(Some(Spelling::Same));
-                }
-                if has_label(self.label) || has_label("") {
-                    continue;
-                }
-                let is_new_row_after_marker = marker_height.is_some_and(|&it| it <= height)
-                    && new_ids.contains(&compute_id(self.label, &debit, 0));
-                // The rows of a batch share their block and their label, so one of them is enough.
-                if is_new_row_after_marker
-                    || (self.may_have_unmarked_imports
-                        && new_credits.contains(&(&debit.credit_account, &debit.amount))
-                        && tried_heights.insert(height)
-                        && spellings.iter().any(|spelling| has_label(spelling)))
-                {
-                    return Ok(Some(Spelling::Other));
-                }
-            }
-            Ok(None)
+        let find_row = async |lane: &Lane, debits: &[Debit]| {
+            let ids = debits.iter().map(|debit| debit.id);
+            let ids = ids
+                .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
+            let ids: Vec<_> = ids.collect();
+            let found = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
+            let mut transfers = found.into_iter().flatten().map(TransferRequest::from);
+            Ok(transfers.find(|it| it.id == compute_id(self.label, it, 0)))
         };
-        let (other_lanes, scope) = match allows_new_rows {
-            true => (&[][..], SearchScope::Payers),
-            false => (&self.other_lanes[..], SearchScope::Banks),
-        };
-        let (lanes, search) = (lanes.iter().chain(other_lanes), &self.arguments.search);
-        search_debits(lanes, &self.rows.items, search, scope, find_spelling).await
+        let lanes = self.sender.list_lanes().iter().chain(&self.other_lanes);
+        let (lanes, search) = (lanes.map(|lane| (lane, u64::MAX)), &self.arguments.search);
+        let found = search_debits(lanes, &self.rows.items, search, SearchScope::Banks, find_row);
+        Ok(found.await?.is_some())
     }
+}
+
+fn format_file_note(ids: impl Iterator<Item = Uuid>) -> String {
+    format!("file {:032x}", compute_file_digest(ids))
 }

@@ -28,9 +28,9 @@ pub fn compute_digest(bytes: impl AsRef<[u8]>) -> u128 {
     u128::from_be_bytes(*Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
-/// Identifies a set of rows, whatever their order.
-pub fn compute_file_digest<'a>(rows: impl IntoIterator<Item = &'a TransferRequest>) -> u128 {
-    let mut ids: Vec<_> = rows.into_iter().map(|transfer| transfer.id.into_bytes()).collect();
+/// Identifies a set of rows by their `ids`, whatever their order.
+pub fn compute_file_digest(ids: impl IntoIterator<Item = Uuid>) -> u128 {
+    let mut ids: Vec<_> = ids.into_iter().map(Uuid::into_bytes).collect();
     ids.sort_unstable();
     compute_digest(ids.as_flattened())
 }

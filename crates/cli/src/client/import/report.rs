@@ -124,6 +124,9 @@ impl<'a, T> ResultRow<'a, T> {
             RowResult::Recorded(status, reason, position) => {
                 (status.to_string(), reason.map(|it| it.to_string()), Some(position))
             }
+            RowResult::AlreadyImported(position) => {
+                ("already_imported".into(), None, Some(position))
+            }
             RowResult::Valid => ("valid".into(), None, None),
             RowResult::Expired => ("expired".into(), None, None),
             RowResult::Conflict => ("id_conflict".into(), None, None),

@@ -12,8 +12,8 @@ use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
     Client, Error, Origin,
     api::{
-        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, ProblemCode, Reason,
-        Transfer, TransferRequest, Uuid,
+        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, Reason, Transfer,
+        TransferRequest, Uuid,
     },
 };
 use zledger_types::{BankId, Genesis, Limit};
@@ -35,19 +35,14 @@ pub enum RowResult {
     Expired,
     /// The ledger recorded this outcome.
     Recorded(OutcomeStatus, Option<Reason>, Position),
+    /// The file was refused, and an earlier import has paid this row.
+    AlreadyImported(Position),
     /// Its id was used for other content.
     Conflict,
     /// It may have taken effect. The text is the cause.
     Unknown(Rc<str>),
     /// This run has not changed the ledger for it. The text is the cause.
     NotSent(Rc<str>),
-}
-
-impl RowResult {
-    /// Returns whether repeating the import would tell nothing more about whether the row is paid.
-    pub fn is_definite(&self) -> bool {
-        !matches!(self, Self::Unknown(_) | Self::NotSent(_))
-    }
 }
 
 /// The rows of one bank and region, which keep their order.
@@ -91,24 +86,15 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         &self.lanes
     }
 
-    /// Returns the results in the order of the rows, and then those of `trailers`. If there are
-    /// any, each lane sends its own behind its rows, in the same batch if that has room.
-    pub async fn send_rows(
-        &self,
-        trailers: &[T],
-        receipts: Option<&ReceiptFile>,
-    ) -> Result<Vec<RowResult>> {
+    /// Returns the results in the order of the rows.
+    pub async fn send_rows(&self, receipts: Option<&ReceiptFile>) -> Result<Vec<RowResult>> {
         let mut results = vec![RowResult::Valid; self.items.len()];
         let progress = self.create_progress_bar("Sending");
-        let lanes = self.lanes.iter().enumerate();
-        let sends =
-            lanes.map(|(index, it)| self.send_lane(it, trailers.get(index), receipts, &progress));
+        let sends = self.lanes.iter().map(|lane| self.send_lane(lane, receipts, &progress));
         for (lane, lane_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
-            let mut lane_results = lane_results.into_iter();
-            for (&index, result) in lane.row_indexes.iter().zip(&mut lane_results) {
+            for (&index, result) in lane.row_indexes.iter().zip(lane_results) {
                 results[index] = result;
             }
-            results.extend(lane_results);
         }
         Ok(results)
     }
@@ -117,16 +103,14 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     async fn send_lane(
         &self,
         lane: &Lane,
-        trailer: Option<&T>,
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
-        let rows = lane.row_indexes.iter().map(|&index| &self.items[index]);
-        let lane_items: Vec<_> = rows.chain(trailer).collect();
+        let lane_items: Vec<_> = lane.row_indexes.iter().map(|&index| &self.items[index]).collect();
         let mut results = Vec::with_capacity(lane_items.len());
         for items in split_into_batches(lane, &lane_items).await {
             let items: Vec<_> = items.iter().copied().cloned().collect();
-            let mut reply = match T::send_batch(&lane.client, &items).await {
+            let reply = match T::send_batch(&lane.client, &items).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -138,14 +122,12 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     break;
                 }
             };
-            let remaining_row_count = lane.row_indexes.len() - results.len();
             results.extend(reply.results.iter().map(|result| match result {
                 BatchResult::Recorded(it) => {
                     RowResult::Recorded(it.status, it.reason, it.position.clone())
                 }
                 BatchResult::Failed { .. } => RowResult::Conflict,
             }));
-            reply.results.truncate(remaining_row_count);
             if let Some(file) = receipts
                 && reply.results.iter().any(|result| matches!(result, BatchResult::Recorded(_)))
             {
@@ -189,16 +171,29 @@ impl Sender<'_, TransferRequest> {
 
     /// Returns the position of each row whose id the ledger has recorded, by the row's index.
     pub async fn find_recorded_rows(&self) -> Result<BTreeMap<usize, Position>> {
+        self.find_transfers(|index| Some(self.items[index].id), |_, _| true).await
+    }
+
+    /// Looks up the id that `get_id` returns for the index of each row. Returns the position of each
+    /// transfer that `is_match` accepts, by that index.
+    pub async fn find_transfers(
+        &self,
+        get_id: impl Fn(usize) -> Option<Uuid>,
+        is_match: impl Fn(usize, &Transfer) -> bool,
+    ) -> Result<BTreeMap<usize, Position>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
         let searches = self.lanes.iter().map(async |lane| {
             let mut positions = Vec::new();
-            for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
-                let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
+            for chunk in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
+                let (indexes, ids): (Vec<_>, Vec<_>) =
+                    chunk.iter().filter_map(|&index| Some((index, get_id(index)?))).unzip();
                 let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
-                let pairs = indexes.iter().zip(transfers);
-                positions
-                    .extend(pairs.filter_map(|(&index, found)| Some((index, found?.position))));
-                progress.inc(ids.len() as u64);
+                positions.extend(indexes.into_iter().zip(transfers).filter_map(
+                    |(index, found)| {
+                        Some((index, found.filter(|it| is_match(index, it))?.position))
+                    },
+                ));
+                progress.inc(chunk.len() as u64);
             }
             anyhow::Ok(positions)
         });
@@ -227,8 +222,7 @@ async fn split_into_batches<'a, 'b, T: Item>(lane: &Lane, items: &'a [&'b T]) ->
     batches
 }
 
-/// Looks up transfers that the client's bank sent from `region`. It names the source region only if
-/// it must, because a replica of release 0.1.0 refuses that.
+/// Looks up transfers that the client's bank sent from `region`.
 pub async fn lookup_sent_transfers(
     client: &Client,
     region: &str,
@@ -237,15 +231,8 @@ pub async fn lookup_sent_transfers(
     if ids.is_empty() {
         return Ok(Vec::new());
     }
-    let transfers = match client.lookup_transfers(region, ids, None).await {
-        Err(error) if error.has_code(ProblemCode::AmbiguousId) => {
-            let origin = Origin { bank: None, source_region: Some(region) };
-            client.lookup_transfers(region, ids, origin).await
-        }
-        result => result,
-    };
-    let is_sent = |transfer: &Transfer| transfer.debit_account.get_region() == region;
-    Ok(transfers?.into_iter().map(|transfer| transfer.filter(is_sent)).collect())
+    let origin = Origin { bank: None, source_region: Some(region) };
+    client.lookup_transfers(region, ids, origin).await
 }
 
 /// Returns whether `problem` is a rate limit, which an import waits for whatever its timeout is.

@@ -4,7 +4,7 @@
 //! inferred from the data rows, and no cell with content is dropped unless the user names its
 //! column.
 
-use std::{fs::File, io::Read, path::Path};
+use std::{borrow::Cow, fs::File, io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
@@ -31,6 +31,14 @@ pub struct Table<'a, const N: usize> {
     leading_count: usize,
     header: StringRecord,
     indexes: [Option<usize>; N],
+}
+
+struct Row<'a> {
+    line: u64,
+    untrimmed: &'a StringRecord,
+    trimmed: &'a StringRecord,
+    /// The row as the file has it.
+    text: &'a str,
 }
 
 /// Reads `path` as text in the encoding with the WHATWG label `label`.
@@ -72,17 +80,31 @@ impl<'a, const N: usize> Table<'a, N> {
         self.indexes[column_index].is_some()
     }
 
-    /// Returns whether the column is the last one, and neither a line end nor a quotation mark
-    /// ends the file.
-    pub fn ends_inside_column(&self, column_index: usize) -> bool {
-        self.indexes[column_index] == self.header.len().checked_sub(1)
-            && !self.text.ends_with(['\r', '\n', '"'])
+    /// Returns the index of the known column in which the file ends, unless a line end or a
+    /// quotation mark shows that its last cell is complete.
+    pub fn find_unterminated_column(&self) -> Option<usize> {
+        let last_line = self.text.rsplit(['\r', '\n']).next()?.trim_end();
+        if is_blank(&last_line.replace(char::from(self.delimiter), "")) || last_line.ends_with('"')
+        {
+            return None;
+        }
+        self.indexes.iter().position(|&index| index == Some(self.header.len() - 1))
     }
 
-    /// Calls `visit` with the line number and cells of each row that is not empty. The cell of an
-    /// absent column is empty. The error lists the first rows that failed.
+    /// Calls `visit` with the line number and trimmed cells of each row that is not empty. The cell
+    /// of an absent column is empty. The error lists the first rows that failed.
     pub fn visit_rows(&self, mut visit: impl FnMut(u64, [&str; N]) -> Result<()>) -> Result<()> {
-        self.visit_records(|line, record, _| visit(line, self.select_cells(record)))
+        self.visit_records(|row| visit(row.line, self.select_cells(row.trimmed)))
+    }
+
+    /// Like [`Self::visit_rows`], and also passes the cells before they were trimmed.
+    pub fn visit_untrimmed_rows(
+        &self,
+        mut visit: impl FnMut(u64, [&str; N], [&str; N]) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_records(|row| {
+            visit(row.line, self.select_cells(row.trimmed), self.select_cells(row.untrimmed))
+        })
     }
 
     /// Calls `visit` with a row's cells and with the text of its cell in `column_index` joined to
@@ -96,7 +118,7 @@ impl<'a, const N: usize> Table<'a, N> {
             return Ok(());
         };
         let delimiter = char::from(self.delimiter);
-        self.visit_records(|_, record, text| {
+        self.visit_records(|Row { untrimmed: record, trimmed, text, .. }| {
             for left_index in index.saturating_sub(1)..=index {
                 let (left, Some(right)) = (&record[left_index], record.get(left_index + 1)) else {
                     continue;
@@ -105,7 +127,7 @@ impl<'a, const N: usize> Table<'a, N> {
                     && right.trim_start().starts_with(|it: char| it.is_ascii_digit());
                 if is_between_digits && text.contains(&format!("{left}{delimiter}{right}")) {
                     let pair = format!("{}{delimiter}{}", left.trim(), right.trim());
-                    visit(self.select_cells(record), &pair)?;
+                    visit(self.select_cells(trimmed), &pair)?;
                 }
             }
             Ok(())
@@ -116,11 +138,9 @@ impl<'a, const N: usize> Table<'a, N> {
         self.indexes.map(|index| index.and_then(|it| record.get(it)).unwrap_or(""))
     }
 
-    /// Calls `visit` with the line number, the cells and the text of each row that is not empty.
-    fn visit_records(
-        &self,
-        mut visit: impl FnMut(u64, &StringRecord, &str) -> Result<()>,
-    ) -> Result<()> {
+    /// Calls `visit` with each row that is not empty.
+    fn visit_records(&self, mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        let mut trimmed = StringRecord::new();
         let (mut errors, mut error_count) = (String::new(), 0);
         let (mut reader, mut record) =
             (open_reader(self.text, self.delimiter), StringRecord::new());
@@ -132,11 +152,12 @@ impl<'a, const N: usize> Table<'a, N> {
             let line = lines.find_line(&record);
             let start = record.position().expect("the record was read").byte() as usize;
             let text = &self.text[start..reader.position().byte() as usize];
+            let trim_result = trim_cells(&record, text, &mut trimmed);
             let result = if record.iter().all(is_blank) {
-                check_quoting(&record, text)
+                trim_result
             } else {
-                (self.check_shape(&record).and_then(|()| check_quoting(&record, text)))
-                    .and_then(|()| visit(line, &record, text))
+                let row = Row { line, untrimmed: &record, trimmed: &trimmed, text };
+                self.check_shape(&record).and(trim_result).and_then(|()| visit(row))
             };
             if let Err(error) = result {
                 error_count += 1;
@@ -211,7 +232,7 @@ impl<'a, const N: usize> Table<'a, N> {
         ensure!(
             actual == expected,
             "the row has {actual} cells and the header has {expected}; a cell that contains \
-             {delimiter:?} needs quotation marks"
+             {delimiter:?} needs quotation marks, with no space before them"
         );
         for (name, cell) in self.header.iter().zip(record) {
             if is_blank(name) && !is_blank(cell) {
@@ -227,9 +248,12 @@ impl<'a, const N: usize> Table<'a, N> {
     }
 }
 
-/// Checks that `text` is an encoding of `record`. The reader reports no malformed quoting: it ends
+/// Sets `trimmed` to the cells of `record` without their surrounding white space.
+///
+/// Fails unless `text` is an encoding of `record`. The reader reports no malformed quoting: it ends
 /// an open cell at the end of the file, and appends what follows a closing quotation mark.
-fn check_quoting(record: &StringRecord, text: &str) -> Result<()> {
+fn trim_cells(record: &StringRecord, text: &str, trimmed: &mut StringRecord) -> Result<()> {
+    trimmed.clear();
     let mut rest = text.trim_start_matches(['\r', '\n']);
     for cell in record {
         let mut length = cell.len();
@@ -243,19 +267,35 @@ fn check_quoting(record: &StringRecord, text: &str) -> Result<()> {
                 bail!("{cause} in the cell {}", quote_cell(cell));
             }
             length = quoted.len();
+            trimmed.push_field(cell.trim());
+        } else {
+            let value = trim_unquoted_cell(cell);
+            let cause = "a quotation mark is unclosed, or has a space before it,";
+            trimmed.push_field(&value.with_context(|| format!("{cause} in {}", quote_cell(cell)))?);
         }
         rest = rest.get(length + 1..).unwrap_or("");
     }
     Ok(())
 }
 
-/// Parses `cell` without its surrounding white space. An error names `column` and the cell.
+/// The reader takes a quotation mark behind white space as text, so this removes such quoting.
+/// Returns `None` if the mark is unclosed.
+pub fn trim_unquoted_cell(cell: &str) -> Option<Cow<'_, str>> {
+    let cell = cell.trim();
+    let Some(rest) = cell.strip_prefix('"') else { return Some(cell.into()) };
+    match rest.strip_suffix('"').filter(|inner| !inner.replace("\"\"", "").contains('"')) {
+        Some(inner) => Some(inner.trim().replace("\"\"", "\"").into()),
+        None => (rest.matches('"').count() % 2 == 1).then_some(cell.into()),
+    }
+}
+
+/// Parses `cell`. An error names `column` and the cell.
 pub fn parse_cell<T, E: Into<anyhow::Error>>(
     column: &str,
     cell: &str,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T> {
-    parse(cell.trim()).map_err(|error| anyhow!("{column} = {}: {}", quote_cell(cell), error.into()))
+    parse(cell).map_err(|error| anyhow!("{column} = {}: {}", quote_cell(cell), error.into()))
 }
 
 pub fn is_blank(cell: &str) -> bool {
@@ -300,7 +340,10 @@ fn find_declared_delimiter(text: &str) -> Option<u8> {
 }
 
 fn normalize_name(name: &str) -> String {
-    name.trim().to_lowercase().replace([' ', '\u{a0}', '-'], "_")
+    trim_unquoted_cell(name)
+        .unwrap_or(name.into())
+        .to_lowercase()
+        .replace([' ', '\u{a0}', '-'], "_")
 }
 
 fn open_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
@@ -337,6 +380,30 @@ mod tests {
             ("note\tdebit_account\tamount\r\r\"a\rb\"\tsg:1:1\t1,5\r", 3),
         ] {
             assert_eq!(read_rows(text).unwrap(), [format!("{line} sg:1:1/1,5/")], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn every_cell_is_trimmed_and_unquoted_alike() {
+        let read_reference = |cell| {
+            read_rows(&format!("debit_account, \"amount\", reference\nsg:1:1 , \"5\",{cell}\n"))
+        };
+        for (cell, expected) in [
+            (" Invoice 17\t", "Invoice 17"),
+            ("\u{a0}a  b", "a  b"),
+            (r#" "Rent" "#, "Rent"),
+            (r#"" Rent ""#, "Rent"),
+            (r#" "a ""b""""#, r#"a "b""#),
+            (r#"" ""Rent""""#, r#""Rent""#),
+            (r#" "a" and "b""#, r#""a" and "b""#),
+            (r#" 5" nails"#, r#"5" nails"#),
+            (r#" """#, ""),
+        ] {
+            assert_eq!(read_reference(cell).unwrap(), [format!("2 sg:1:1/5/{expected}")], "{cell}");
+        }
+        for (cell, expected) in [(r#" "Ren"#, "is unclosed"), (r#" "a, b""#, "no space before")] {
+            let error = read_reference(cell).unwrap_err().to_string();
+            assert!(error.contains(expected), "{cell}: {error}");
         }
     }
 

@@ -1,6 +1,6 @@
 //! `zledger transfer import`.
 
-use std::{collections::HashMap, path::PathBuf};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -14,17 +14,19 @@ use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 use super::{
     FileArguments, Item, Options, Rows,
     amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
-    derived_ids::{IdDeriver, UnfinishedMarker},
+    completeness::{ControlTotal, check_last_cell, check_totals},
+    derived_ids::{NO_LABEL, assign_ids, compute_id},
     earlier_debits::SearchArguments,
     labels::LabeledImport,
     load_genesis, parse_account, parse_currency,
+    repetitions::{PaidRows, RepetitionCheck},
     report::{Reporter, check_results},
     sender::{RowResult, Sender},
     table::{Column, Table, is_blank, parse_cell},
-    unlabeled::UnlabeledImport,
+    untrimmed::UntrimmedReferences,
 };
 
-const COLUMNS: [Column; 7] = [
+pub(super) const COLUMNS: [Column; 7] = [
     Column { names: &["id"], is_required: false },
     Column { names: &["debit_account"], is_required: true },
     Column { names: &["credit_account"], is_required: true },
@@ -42,88 +44,101 @@ pub struct Arguments {
     file: FileArguments,
     /// The decimal separator of the amounts [default: the one that they show]
     #[arg(long, value_enum)]
-    decimal_separator: Option<DecimalSeparator>,
-    /// Without an id column: a name for this set of payments, such as payroll-2027-03. A row is
-    /// paid once for each label
+    pub(super) decimal_separator: Option<DecimalSeparator>,
+    /// Refuse the file unless its amounts in this currency have this sum, as in EUR=1234.50. Repeat
+    /// it for each currency
+    #[arg(long, value_name = "CURRENCY=AMOUNT")]
+    pub(super) total: Vec<ControlTotal>,
+    /// Required without an id column: a name for this set of payments, such as payroll-2027-03.
+    /// Pass the same one to run the import again
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     label: Option<String>,
-    /// Without an id column: rows that the label's earlier file lacked, or that resemble earlier
-    /// ones or may be in an unfinished import, are further payments
-    #[arg(long)]
+    /// With a label: the file is the label's earlier file, with further payments added
+    #[arg(long, requires = "label")]
     pub(super) allow_new_rows: bool,
-    /// Without an id column or a label: the unfinished imports that block this file have stopped,
-    /// and none of their requests can still arrive
-    #[arg(long, conflicts_with = "label")]
-    pub(super) abandon_unfinished: bool,
+    /// With a label: pay rows again that were imported under another label, or without one
+    #[arg(long, requires = "label")]
+    repeat: bool,
     /// With a label: do not ask this region whether the label was used for its accounts; can be
     /// repeated
     #[arg(long, value_name = "NAME", requires = "label")]
     pub(super) skip_region: Vec<String>,
     #[command(flatten)]
     pub(super) search: SearchArguments,
-    /// Without an id column or a label: rows that were imported before are the same payments
-    #[arg(long, conflicts_with = "label")]
-    pub(super) resume: bool,
-    /// Without an id column: identical rows are separate payments
+    /// With a label: identical rows are separate payments
     #[arg(long)]
     allow_identical_rows: bool,
     /// No row omits a cell, so an amount next to a cell of digits is not one split number
     #[arg(long)]
     no_omitted_cells: bool,
-    /// Where to note an unfinished import [default: client-state, next to the cluster file]
-    #[arg(long, env = "ZLEDGER_STATE_DIRECTORY")]
-    state_directory: Option<PathBuf>,
 }
 
 pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> Result<()> {
-    let (file, genesis, mut has_ids) = (&arguments.file, load_genesis(options)?, false);
+    let (file, genesis) = (&arguments.file, load_genesis(options)?);
     for name in &arguments.skip_region {
         ensure!(
             genesis.find_region(name).is_some(),
             "--skip-region: the ledger has no region {name:?}"
         );
     }
-    let rows = file.load_rows(&genesis, |text, genesis| {
+    let (label, mut untrimmed) = (arguments.label.as_deref(), UntrimmedReferences::default());
+    let mut rows = file.load_rows(&genesis, |text, genesis| {
         let table = Table::locate(text, &COLUMNS, &file.ignore_column)?;
-        has_ids = table.has_column(ID_COLUMN_INDEX);
-        parse_rows(&table, genesis, &arguments)
+        parse_rows(&table, genesis, &arguments, &mut untrimmed)
     })?;
+    let unlabeled_ids = label.map(|_| untrimmed.derive_unlabeled_ids(&rows.items));
+    untrimmed.restore_recorded(options, label, &mut rows).await.context("nothing was sent")?;
     let sender = Sender::new(options, &rows)?;
     sender.check_payee_banks(&genesis, &rows.lines).await.context("nothing was sent")?;
-    let mut unlabeled = (!has_ids && arguments.label.is_none()).then(|| {
-        let directory = options.get_state_directory(arguments.state_directory.clone());
-        let marker =
-            UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items);
-        UnlabeledImport::new(&arguments, &sender, &rows, marker)
-    });
-    if let Some(import) = &mut unlabeled {
-        import.check_rows().await?;
-    }
     let mut labeled = None;
-    if let Some(label) = &arguments.label {
+    if let Some((label, unlabeled_ids)) = label.zip(unlabeled_ids.as_ref()) {
         let import = LabeledImport::new(label, &arguments, &genesis, &sender, &rows);
-        labeled = Some((import.check_rows().await.context("nothing was sent")?, import));
+        let (recorded, markers) = import.check_rows().await.context("nothing was sent")?;
+        let mut check = RepetitionCheck::new(label, &sender, &rows, unlabeled_ids, recorded);
+        if !arguments.repeat
+            && let Some(paid_rows) =
+                check.find_unlabeled_rows().await.context("nothing was sent")?
+        {
+            return refuse_paid_rows(Reporter::open(file, options.json)?, &rows, paid_rows);
+        }
+        let search = &arguments.search;
+        check.check_labels(&genesis, search, arguments.repeat).await.context("nothing was sent")?;
+        labeled = Some((import, markers, check));
     }
     let reporter = Reporter::open(file, options.json)?;
-    if file.dry_run {
-        let results = predict_results(&sender, &rows).await?;
-        reporter.write_results(&rows, &results)?;
-        return check_results(&rows.lines, &results);
-    }
-    if let Some((markers, import)) = labeled {
-        import.record_markers(markers).await.context("no row was sent")?;
-    }
-    let releases = match &mut unlabeled {
-        Some(import) => import.reserve_rows().await?,
-        None => Vec::new(),
+    let results = if file.dry_run {
+        predict_results(&sender, &rows).await?
+    } else {
+        if let Some((import, markers, check)) = labeled {
+            import.record_markers(markers).await.context("no row was sent")?;
+            check.record_markers(arguments.repeat).await.context("no row was sent")?;
+        }
+        sender.send_rows(reporter.get_receipt_file()).await?
     };
-    let mut results = sender.send_rows(&releases, reporter.get_receipt_file()).await?;
-    let release_results = results.split_off(rows.items.len());
     reporter.write_results(&rows, &results)?;
-    if let Some(import) = unlabeled {
-        import.finish_run(&results, &release_results).await?;
-    }
     check_results(&rows.lines, &results)
+}
+
+/// Lists which rows are paid, so that the user can import the others, and fails.
+fn refuse_paid_rows(
+    reporter: Reporter,
+    rows: &Rows<TransferRequest>,
+    paid: PaidRows,
+) -> Result<()> {
+    let mut results = vec![RowResult::NotSent("the file was refused".into()); rows.items.len()];
+    for (index, position) in paid.positions {
+        results[index] = RowResult::AlreadyImported(position);
+    }
+    reporter.write_results(rows, &results)?;
+    bail!(
+        "{} of {} rows, from line {} on, were paid by an import without a label; nothing was sent.\n  \
+         If they are the same payments, import only the rows that the results list as not_sent, \
+         under a new --label.\n  \
+         If they are further payments, pass --repeat.",
+        paid.unlabeled_count,
+        rows.items.len(),
+        rows.lines[paid.first_unlabeled_index]
+    )
 }
 
 /// Returns the results of `--dry-run`. The deadline of a row that is recorded no longer matters.
@@ -149,31 +164,51 @@ fn parse_rows(
     table: &Table<7>,
     genesis: &Genesis,
     arguments: &Arguments,
+    untrimmed: &mut UntrimmedReferences,
 ) -> Result<Rows<TransferRequest>> {
     let has_ids = table.has_column(ID_COLUMN_INDEX);
     ensure!(!has_ids || arguments.label.is_none(), "--label has no effect with an id column");
     if !arguments.no_omitted_cells {
         check_amounts_are_whole(table)?;
     }
-    check_last_amount_is_complete(table)?;
     let separator = match arguments.decimal_separator {
         Some(separator) => Some(separator),
         None => infer_separator(table)?,
     };
-    let mut deriver = IdDeriver::new(arguments.label.as_deref(), arguments.allow_identical_rows);
     let (mut rows, mut first_lines) = (Rows::new(), HashMap::new());
-    table.visit_rows(|line, [id, content @ ..]| {
+    table.visit_untrimmed_rows(|line, [id, content @ ..], [.., untrimmed_reference, _]| {
         let mut transfer = parse_content(content, genesis, separator)?;
         if has_ids {
             transfer.id = parse_cell("id", id, parse_id)?;
             let first_line = *first_lines.entry(transfer.id).or_insert(line);
             ensure!(first_line == line, "the id {} is also on line {first_line}", transfer.id);
-        } else {
-            transfer.id = deriver.derive_id(line, &transfer)?;
+        } else if !arguments.allow_identical_rows {
+            let first_line = *first_lines.entry(compute_id(NO_LABEL, &transfer, 0)).or_insert(line);
+            ensure!(
+                first_line == line,
+                "the row is identical to line {first_line}; remove it if it is a duplicate, or \
+                 pass --allow-identical-rows if it is another payment"
+            );
+        }
+        if !is_blank(untrimmed_reference)
+            && transfer.reference.as_deref() != Some(untrimmed_reference)
+            && check_reference(untrimmed_reference).is_ok()
+        {
+            untrimmed.add_reference(rows.items.len(), untrimmed_reference);
         }
         rows.push_row(line, transfer);
         Ok(())
     })?;
+    check_totals(&rows.items, &arguments.total)?;
+    check_last_cell(table, &rows, arguments)?;
+    match &arguments.label {
+        Some(label) => assign_ids(label, &mut rows.items),
+        None => ensure!(
+            has_ids,
+            "it has no id column, so it needs a --label: a name for this set of payments, such as \
+             payroll-2027-03. Pass the same label whenever you import these payments again"
+        ),
+    }
     Ok(rows)
 }
 
@@ -189,30 +224,9 @@ fn check_amounts_are_whole(table: &Table<7>) -> Result<()> {
     })
 }
 
-/// Many programs write no line end after the last row, so its absence alone shows no truncation.
-fn check_last_amount_is_complete(table: &Table<7>) -> Result<()> {
-    if !table.ends_inside_column(AMOUNT_COLUMN_INDEX) {
-        return Ok(());
-    }
-    let (mut row_count, mut last_line, mut first_short_line) = (0, 0, None);
-    table.visit_rows(|line, [_, _, _, amount, ..]| {
-        if !matches!(amount.trim().as_bytes(), [.., b'.' | b',', b'0'..=b'9', b'0'..=b'9']) {
-            first_short_line.get_or_insert(line);
-        }
-        (row_count, last_line) = (row_count + 1, line);
-        Ok(())
-    })?;
-    ensure!(
-        row_count < 2 || first_short_line != Some(last_line),
-        "line {last_line}: the file may be truncated, because it ends without a line end in the only \
-         amount that lacks two decimals. If it is complete, add a line end"
-    );
-    Ok(())
-}
-
 fn infer_separator(table: &Table<7>) -> Result<Option<DecimalSeparator>> {
     let mut evidence = SeparatorEvidence::default();
-    table.visit_rows(|line, [_, _, _, amount, ..]| evidence.add_amount(line, amount.trim()))?;
+    table.visit_rows(|line, [_, _, _, amount, ..]| evidence.add_amount(line, amount))?;
     Ok(evidence.get_separator())
 }
 
@@ -227,14 +241,14 @@ fn parse_content(
     ensure!(debit_account != credit_account, "both accounts are {debit_account}");
     let currency = parse_currency(currency)?;
     let amount = parse_cell("amount", amount, |text| parse_amount(text, currency, separator))?;
-    parse_cell("reference", reference, |_| check_reference(reference))?;
+    parse_cell("reference", reference, check_reference)?;
     Ok(TransferRequest {
         id: Uuid::nil(),
         debit_account,
         credit_account,
         amount: currency.format_amount(amount).into(),
         currency: currency.code().into(),
-        reference: (!is_blank(reference)).then(|| reference.to_owned()),
+        reference: (!reference.is_empty()).then(|| reference.to_owned()),
         deadline: parse_cell("deadline", deadline, parse_deadline)?,
     })
 }

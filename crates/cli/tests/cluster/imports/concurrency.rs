@@ -2,6 +2,7 @@
 
 use std::{process::Stdio, sync::Arc};
 
+use tempfile::NamedTempFile;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -9,8 +10,8 @@ use tokio::{
 };
 use zledger_config::ClusterFile;
 
-use super::{HEADER, create_file, run_import, run_import_on_new_machine, start_funded_cluster};
-use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, run_command, wait_until};
+use super::{HEADER, LABEL, assert_imported, create_file, import_rows, start_funded_cluster};
+use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, wait_until};
 
 const ROW_COUNT: u64 = 1000;
 /// More than the lookups of [`ROW_COUNT`] rows need, and less than their batch does.
@@ -31,14 +32,15 @@ fn add_header(rows: &str) -> String {
 fn count_successful_imports(
     cluster: &TestCluster,
     contents: [String; 4],
-    options: &[&str],
+    labels: [&str; 4],
 ) -> usize {
     let files = contents.map(|rows| create_file(add_header(&rows)));
-    let children = files.each_ref().map(|file| {
-        let arguments = [&["transfer", "import", file.path().to_str().unwrap()], options].concat();
+    let start_import = |(file, label): (&NamedTempFile, &str)| {
+        let arguments = ["transfer", "import", file.path().to_str().unwrap(), "--label", label];
         cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
-    });
-    children.map(|mut child| child.wait().unwrap()).iter().filter(|it| it.success()).count()
+    };
+    let children: Vec<_> = files.iter().zip(labels).map(start_import).collect();
+    children.into_iter().map(|mut child| child.wait().unwrap()).filter(|it| it.success()).count()
 }
 
 #[tokio::test]
@@ -46,17 +48,20 @@ async fn concurrent_imports_have_the_result_of_consecutive_ones() {
     let cluster = start_funded_cluster().await;
     cluster.open_accounts(&["sg:2:2".into(), "sg:2:3".into()], 0).await;
     let regenerated = [2995, 2996, 2997, 2998].map(|year| format_invoices("sg:2:1", year));
-    assert_eq!(count_successful_imports(&cluster, regenerated, &[]), 1);
+    assert_eq!(count_successful_imports(&cluster, regenerated, ["a"; 4]), 1);
     assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
 
     let equal = [2999; 4].map(|year| format_invoices("sg:2:2", year));
-    assert_eq!(count_successful_imports(&cluster, equal, &[]), 1);
+    assert_eq!(count_successful_imports(&cluster, equal, ["b", "c", "d", "e"]), 1);
+    assert_eq!(cluster.get_balances("sg:2:2").await, (ROW_COUNT, 0));
 
+    // Each file that succeeds has paid all of its rows.
     let format_row = |reference| format!("sg:1:1,sg:2:3,1,JPY,{reference},\n");
-    let sharing_a_row = ["a", "b", "c", "d"].map(|it| format_row(it) + &format_row("fee"));
-    assert_eq!(count_successful_imports(&cluster, sharing_a_row, &["--allow-new-rows"]), 1);
-    assert_eq!(count_successful_imports(&cluster, ["e", "f", "g", "h"].map(format_row), &[]), 4);
-    assert_eq!(cluster.get_balances("sg:2:3").await, (6, 0));
+    let labels = ["f", "g", "h", "i"];
+    let sharing_a_row = labels.map(|it| format_row(it) + &format_row("fee"));
+    assert_eq!(count_successful_imports(&cluster, sharing_a_row, labels), 4);
+    assert_eq!(count_successful_imports(&cluster, ["j"; 4].map(format_row), ["j"; 4]), 4);
+    assert_eq!(cluster.get_balances("sg:2:3").await, (9, 0));
 }
 
 #[tokio::test]
@@ -66,8 +71,9 @@ async fn concurrent_files_under_one_label_are_not_paid_in_two_regions() {
         cluster.open_account(account, 100).await;
     }
     for label in ["a", "b", "c", "d", "e"] {
-        let files = ["sg", "fra", "sg", "fra"].map(|it| format!("{it}:1:1,{it}:1:2,1,JPY,,\n"));
-        assert!(count_successful_imports(&cluster, files, &["--label", label]) <= 2);
+        let files =
+            ["sg", "fra", "sg", "fra"].map(|it| format!("{it}:1:1,{it}:1:2,1,JPY,{label},\n"));
+        assert!(count_successful_imports(&cluster, files, [label; 4]) <= 2);
     }
 }
 
@@ -128,7 +134,7 @@ async fn kill_import_in_flight(
     });
     let rows = create_file(add_header(rows));
     let mut command = std::process::Command::new(BINARY);
-    command.args(["transfer", "import"]).arg(rows.path()).arg("--cluster").arg(cluster_path);
+    command.args(["transfer", "import", LABEL]).arg(rows.path()).arg("--cluster").arg(cluster_path);
     let mut child = command.arg(format!("--timeout={}", TIMEOUT.as_secs())).spawn().unwrap();
     wait_until("the batch is delayed", async || *state.borrow() == ProxyState::Delaying).await;
     child.kill().unwrap();
@@ -136,108 +142,26 @@ async fn kill_import_in_flight(
     state
 }
 
-/// The import waits for as long as its timeout, so that is short, and other failures are retried.
-async fn assert_blocked(cluster: &TestCluster, rows: &str) {
-    let file = create_file(add_header(rows));
-    let command = format!("transfer import {} --timeout 2", file.path().display());
-    wait_until("the refusal names the killed import", async || {
-        cluster.run_failing(&command).await.contains("another import of bank 1 in sg is unfinished")
-    })
-    .await;
-}
-
 #[tokio::test]
-async fn batch_of_a_killed_import_blocks_only_files_that_can_repeat_it() {
+async fn batch_of_a_killed_import_is_not_repeated_while_it_is_in_flight() {
     let cluster = start_funded_cluster().await;
     cluster.open_account("sg:2:2", 0).await;
     let original = format_invoices("sg:2:1", 2998);
     let proxy = kill_import_in_flight(&cluster, &original).await;
 
-    assert_blocked(&cluster, &format_invoices("sg:2:1", 2999)).await;
-    let unrelated = format_invoices("sg:2:2", 2999);
-    assert!(run_import_on_new_machine(&cluster, &unrelated, &[]).status.success());
+    let regenerated = format_invoices("sg:2:1", 2999);
+    for (rows, options, expected) in [
+        (&regenerated, &[][..], "needs a --label"),
+        (&regenerated, &[LABEL], "was used before"),
+        (&regenerated, &[LABEL, "--allow-new-rows"], "only adds rows to a finished import"),
+        (&original, &["--label=other"], "imported before, under the label \"test\""),
+    ] {
+        assert_failure(&import_rows(&cluster, rows, options), expected);
+    }
+    assert_imported(&cluster, &format_invoices("sg:2:2", 2999), &["--label=unrelated"]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
 
     proxy.send_replace(ProxyState::Released);
-    let output = run_import(&cluster, "transfer", add_header(&original), &[]);
-    assert!(output.status.success(), "{output:?}");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
-    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,new,", &[]).status.success());
-}
-
-#[tokio::test]
-async fn killed_import_is_checked_again_after_another_file_has_replaced_it() {
-    let cluster = start_funded_cluster().await;
-    let original = format_invoices("sg:2:1", 2998);
-    kill_import_in_flight(&cluster, &original).await;
-    for (year, expected) in [(2999, "line 2 equals transfer"), (2998, "1 of 1000 rows")] {
-        let file = create_file(add_header(format_invoices("sg:2:1", year).lines().next().unwrap()));
-        let command =
-            format!("transfer import {} --allow-new-rows --timeout 2", file.path().display());
-        wait_until("the file is imported", async || {
-            run_command(cluster.get_directory(), &command).await.status.success()
-        })
-        .await;
-        assert_failure(&run_import(&cluster, "transfer", add_header(&original), &[]), expected);
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
-}
-
-#[tokio::test]
-async fn killed_import_is_not_forgotten_after_many_others() {
-    let cluster = start_funded_cluster().await;
-    cluster.open_account("sg:2:2", 0).await;
-    let original = format_invoices("sg:2:1", 2998);
-    kill_import_in_flight(&cluster, &original).await;
-    let format_row = |number| format!("sg:1:1,sg:2:2,1,JPY,{number},");
-    for number in 1..20 {
-        assert!(run_import_on_new_machine(&cluster, &format_row(number), &[]).status.success());
-    }
-    assert_blocked(&cluster, &format_invoices("sg:2:1", 2999)).await;
-    assert!(run_import_on_new_machine(&cluster, &original, &["--resume"]).status.success());
-    for number in 20..23 {
-        assert!(run_import_on_new_machine(&cluster, &format_row(number), &[]).status.success());
-    }
-    assert_eq!(cluster.get_balances("sg:2:2").await, (22, 0));
-    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,new,", &[]).status.success());
-}
-
-/// Imports `row` behind an unfinished import. The timeout is short, so failures are retried.
-pub(super) async fn import_after_wait(cluster: &TestCluster, row: &str, option: &str) {
-    let file = create_file(add_header(row));
-    let command = format!("transfer import {} {option} --timeout 2", file.path().display());
-    wait_until("the file is imported", async || {
-        run_command(cluster.get_directory(), &command).await.status.success()
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn revoked_import_blocks_checked_files_until_it_is_abandoned() {
-    let cluster = start_funded_cluster().await;
-    kill_import_in_flight(&cluster, &format_invoices("sg:2:1", 2998)).await;
-    import_after_wait(&cluster, "sg:1:1,sg:2:1,1,JPY,a,", "--allow-new-rows").await;
-    assert_blocked(&cluster, "sg:1:1,sg:2:1,1,JPY,INVOICE 7,").await;
-    import_after_wait(&cluster, "sg:1:1,sg:2:1,1,JPY,b,", "--abandon-unfinished").await;
-    assert!(run_import_on_new_machine(&cluster, "sg:1:1,sg:2:1,1,JPY,c,", &[]).status.success());
-    assert_eq!(cluster.get_balances("sg:2:1").await, (3, 0));
-}
-
-#[tokio::test]
-async fn unfinished_import_continues_after_many_others() {
-    let cluster = start_funded_cluster().await;
-    cluster.open_account("sg:2:2", 0).await;
-    let original = add_header(&format_invoices("sg:2:1", 2998));
-    // The import pays its rows, and stops because it cannot write their results.
-    let file = create_file(&original);
-    let mut command = cluster.build_command(&["transfer", "import", file.path().to_str().unwrap()]);
-    let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
-    assert_failure(&command.stdout(full_device).output().unwrap(), "cannot write the results");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
-    for number in 0..35 {
-        let row = format!("sg:1:1,sg:2:2,1,JPY,{number},");
-        assert!(run_import_on_new_machine(&cluster, &row, &[]).status.success());
-    }
-    let output = run_import(&cluster, "transfer", &original, &[]);
-    assert!(output.status.success(), "{output:?}");
+    assert_imported(&cluster, &original, &[LABEL]);
     assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
 }
