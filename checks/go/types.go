@@ -196,6 +196,13 @@ type directoryChange struct {
 		Bank     uint16
 		Currency currency
 	}
+	SetDebitScope *struct {
+		Bank  uint16
+		Scope struct {
+			enum
+			Home, HomeChecked, Any *struct{}
+		}
+	} `version:"4"`
 }
 
 type transfer struct {

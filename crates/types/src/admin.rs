@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
-    IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
+    BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
+    InitialCredential, IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason,
+    RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -83,6 +84,11 @@ impl AdminAction {
     /// Returns the lowest version that has the action.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
+            Self::ChangeDirectory(changes)
+                if changes.iter().any(|it| matches!(it, DirectoryChange::SetDebitScope(..))) =>
+            {
+                ProtocolVersion::V4
+            }
             Self::SetLinkSettings(_)
             | Self::LimitDrain { .. }
             | Self::ResumeDrain(_)
@@ -176,6 +182,9 @@ pub struct Administration {
     /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
     /// only admission may depend on it, and never an outcome.
     pub has_resumed_local_writes: bool,
+    /// Stored from version 4 on. Use [`Self::get_debit_scope`].
+    #[serde(skip)]
+    pub debit_scopes: BTreeMap<BankId, DebitScope>,
 }
 
 /// The block in which a command is executed.
@@ -268,6 +277,11 @@ impl Administration {
                 let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
                 changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
                 next.directory = Some(Arc::new(directory));
+                for change in changes {
+                    if let DirectoryChange::SetDebitScope(bank, scope) = *change {
+                        next.debit_scopes.insert(bank, scope);
+                    }
+                }
             }
             &AdminAction::ActivateProtocolVersion(version) => {
                 require(version >= self.protocol_version, Reason::InvalidCommand)?;
@@ -280,6 +294,13 @@ impl Administration {
     /// Returns the bank directory.
     pub fn get_directory(&self, genesis: &Genesis) -> Arc<Directory> {
         self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
+    }
+
+    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region.
+    pub fn get_debit_scope(&self, bank: BankId) -> DebitScope {
+        let is_restricted = self.protocol_version >= ProtocolVersion::V4;
+        let default = if is_restricted { DebitScope::Home } else { DebitScope::Any };
+        self.debit_scopes.get(&bank).copied().unwrap_or(default)
     }
 
     /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.

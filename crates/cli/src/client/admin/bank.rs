@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use zledger_client::api::{
-    Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DirectoryChange,
-    OutcomeStatus, ProblemCode,
+    Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DebitScope,
+    DirectoryChange, OutcomeStatus, ProblemCode,
 };
 
 use super::administrator::{Administrator, RegionResult, require_answers};
@@ -23,7 +23,7 @@ pub enum Command {
         #[arg(long, value_name = "REGION")]
         home: String,
     },
-    /// Change a bank's BICs and settlement accounts, as the treasury
+    /// Change a bank's BICs, settlement accounts and debit scope, as the treasury
     Set {
         #[command(flatten)]
         entries: Entries,
@@ -33,6 +33,9 @@ pub enum Command {
         /// Remove the default account for this currency
         #[arg(long = "remove-settlement-account", value_name = "CURRENCY")]
         removed_currencies: Vec<Currency>,
+        /// The regions in which its ISO 20022 payments are debited: home, home_checked or any
+        #[arg(long, value_name = "SCOPE", value_parser = parse_debit_scope)]
+        debit_scope: Option<DebitScope>,
     },
 }
 
@@ -73,13 +76,14 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
                 entries,
             )
         }
-        Command::Set { entries, removed_identifiers, removed_currencies } => {
+        Command::Set { entries, removed_identifiers, removed_currencies, debit_scope } => {
             let bank = entries.bank;
             let identifiers = (removed_identifiers.into_iter())
                 .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
             let accounts = (removed_currencies.into_iter())
                 .map(|currency| DirectoryChange::RemoveSettlementAccount { bank, currency });
-            (identifiers.chain(accounts).collect(), entries)
+            let scope = debit_scope.map(|scope| DirectoryChange::SetDebitScope { bank, scope });
+            (identifiers.chain(accounts).chain(scope).collect(), entries)
         }
     };
     let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
@@ -90,7 +94,10 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
             check_settlement_account(&administrator, bank, currency, id).await?;
         }
     }
-    ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
+    ensure!(
+        !changes.is_empty(),
+        "nothing to change; pass --bic, --settlement-account or --debit-scope"
+    );
     let action = AdminAction::ChangeDirectory { changes };
     if is_new_bank {
         let id = *administrator.id.insert(resolve_request_id(administrator.id));
@@ -173,6 +180,10 @@ fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'stati
     Ok((currency.into(), account.into()))
 }
 
+fn parse_debit_scope(text: &str) -> serde_json::Result<DebitScope> {
+    serde_json::from_value(text.into())
+}
+
 /// Keeps the regions from disagreeing about a bank that only some of them have added so far.
 /// Returns whether any has.
 async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<bool> {
@@ -198,10 +209,11 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     let results =
         administrator.call_regions(async |region| client.get_directory(region).await).await;
     // Equal entries share a row, so that a region which lacks a change stands out.
-    let mut entries: Vec<(&Bank, Vec<&str>)> = Vec::new();
+    let mut entries: Vec<(Bank, Vec<&str>)> = Vec::new();
     for (&region, result) in &results {
         let RegionResult::Answered(directory) = result else { continue };
         for bank in &directory.banks {
+            let bank = Bank { has_remote_debits: false, ..bank.clone() };
             match entries.iter_mut().find(|(other, _)| *other == bank) {
                 Some((_, regions)) => regions.push(region),
                 None => entries.push((bank, vec![region])),
@@ -210,12 +222,15 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     }
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
-    let text = format_table(["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS"], rows);
+    let text = format_table(
+        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE"],
+        rows,
+    );
     print_document(administrator.json, &results, &text)?;
     require_answers(&results)
 }
 
-fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
     let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
     [
         bank.bank.to_string(),
@@ -223,5 +238,6 @@ fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
         regions.join(","),
         bank.identifiers.join(","),
         accounts.collect::<Vec<_>>().join(","),
+        serde_json::json!(bank.debit_scope).as_str().unwrap_or_default().to_owned(),
     ]
 }
