@@ -74,7 +74,8 @@ impl Format for Message {
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
-            Self::ClosureQuery(_) | Self::ClosureAnswer(_) => ProtocolVersion::V3,
+            Self::ClosureQuery(_) => ProtocolVersion::V3,
+            Self::ClosureAnswer(answer) => answer.get_version(),
         }
     }
 }
@@ -261,4 +262,19 @@ pub(crate) struct SignedEnvelope {
     pub member_set: u32,
     /// The number of regions that may still forward it.
     pub hop_limit: u8,
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<Message>()
+            .add_shared::<Envelope>()
+            .assert_compatible("geo.txt");
+    }
 }

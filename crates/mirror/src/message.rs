@@ -201,3 +201,15 @@ impl Outbox {
         self.0.push(MirrorOutput::SendToRegion(region, lane, payload));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default().add_shared::<Message>().assert_compatible("mirror.txt");
+    }
+}

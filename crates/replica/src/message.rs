@@ -64,3 +64,21 @@ pub(crate) fn find_entry_version(entries: &[Entry]) -> ProtocolVersion {
     let versions = entries.iter().map(|entry| ProtocolVersion::of_encoding(&entry.payload));
     ProtocolVersion::find_highest(versions)
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<PeerMessage>()
+            .add_shared::<crate::gateway_host::RoutedMessage>()
+            .add_local::<crate::history::BlockRecord>()
+            .add_local::<crate::identity::Identity>()
+            .add_local::<crate::node::StoredMarker>()
+            .assert_compatible("replica.txt");
+    }
+}

@@ -331,3 +331,19 @@ impl BalanceSums {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_local::<Summary>()
+            .add_local::<ClosureSummary>()
+            .add_local::<AccountChunk>()
+            .assert_compatible("state.txt");
+    }
+}

@@ -240,3 +240,28 @@ fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
     Ok(Some(state))
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    /// The state file stores accounts without a tag.
+    #[derive(Serialize, Deserialize)]
+    struct StoredAccount(Account);
+
+    impl Format for StoredAccount {
+        const TAG: Tag = Tag::AccountChunk;
+    }
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<crate::Evidence>()
+            .add_shared::<crate::Witness>()
+            .add_local::<RegionState>()
+            .add_local::<StoredAccount>()
+            .assert_compatible("audit.txt");
+    }
+}

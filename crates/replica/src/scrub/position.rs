@@ -39,3 +39,15 @@ pub(super) fn store_position(disk: &dyn Disk, stage: &Stage) -> io::Result<()> {
 pub(super) fn remove_position(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(SCRUB_POSITION_NAME)
 }
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default().add_local::<Stage>().assert_compatible("scrub.txt");
+    }
+}
