@@ -44,6 +44,4 @@ These fail without the fix: `voter_whose_clocks_both_stopped_settles_no_expired_
 Those requests take one local round trip and up to 2 ms longer. On a loaded machine, one client's p50 with a deadline was 1.1 and
 2.7 ms above that without one, in a region of 7. Other requests are unchanged.
 
-**Limit.** A suspension of most replicas equals a forward step of their wall clocks: both show only as a gain on the
-monotonic clocks. Until another region answers, deadlines wait, and other transfers are booked early.
-`suspension_of_a_cut_off_region_moves_no_booking_time` is expected to fail.
+**Later.** Four cases remained, and the detection of pauses was [replaced](ledger-time.md#pauses-and-restarts).

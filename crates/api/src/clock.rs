@@ -37,8 +37,6 @@ pub enum TimeSource {
     Majority,
     /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
-    /// Fewer clocks, because some voters run a release that does not report its clock.
-    Minority,
     /// No majority agrees, so ledger time is paused.
     None,
 }

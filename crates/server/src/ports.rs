@@ -69,7 +69,8 @@ pub(crate) fn create_queues() -> (Senders, Receivers) {
 }
 
 struct Shared {
-    start: Instant,
+    /// The uptime at which the monotonic time is 0.
+    start: Duration,
     senders: Senders,
     /// By replica index.
     peers: Vec<PeerQueue>,
@@ -85,7 +86,7 @@ pub(crate) struct ServerPorts(Arc<Shared>);
 impl ServerPorts {
     pub fn new(senders: Senders, peers: Vec<PeerQueue>, wan: Wan, marker: MarkerFile) -> Self {
         let budgets = SheddingClass::ALL.map(|_| Budget::new(SheddingClass::MAX_QUEUED_BYTES));
-        Self(Arc::new(Shared { start: Instant::now(), senders, peers, wan, marker, budgets }))
+        Self(Arc::new(Shared { start: read_uptime(), senders, peers, wan, marker, budgets }))
     }
 
     /// A send fails only if the receiving thread has failed, which ends the process.
@@ -109,21 +110,28 @@ impl ServerPorts {
     }
 
     pub fn to_instant(&self, monotonic_us: u64) -> Instant {
-        self.0.start + Duration::from_micros(monotonic_us)
+        let due_uptime = self.0.start + Duration::from_micros(monotonic_us);
+        let delay = due_uptime.saturating_sub(read_uptime());
+        Instant::now() + delay
     }
+}
+
+/// Reads `CLOCK_BOOTTIME`. Unlike an [`Instant`], it counts a suspension of the operating system, which
+/// would otherwise look like a step of the wall clock.
+fn read_uptime() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
 }
 
 impl Ports for ServerPorts {
     fn now(&self) -> Now {
         Now {
-            monotonic_us: self.0.start.elapsed().as_micros() as u64,
+            monotonic_us: read_uptime().saturating_sub(self.0.start).as_micros() as u64,
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }
 
     fn get_uptime_ms(&self) -> u64 {
-        // Unlike `ClockId::Monotonic`, this one counts a suspension.
-        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().as_millis() as u64
+        read_uptime().as_millis() as u64
     }
 
     fn get_boot_id(&self) -> u32 {

@@ -85,7 +85,6 @@ impl World {
             let earliest_ms = if source == TimeSource::None { 0 } else { earliest_ms };
             let mut deadlines_ms = self.checker.list_next_deadlines_ms(from, to);
             status.leader == Some(status.replica)
-                && source != TimeSource::Minority
                 && deadlines_ms.any(|it| (earliest_ms..latest_ms.max(ledger_ms)).contains(&it))
         };
         self.has_stepped_clocks()

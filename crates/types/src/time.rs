@@ -1,9 +1,12 @@
 //! The time input of sans-IO code.
 
+use serde::{Deserialize, Serialize};
+
 /// A reading of both clocks, which the driver passes in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// Microseconds since an arbitrary start. It never decreases, and drives all timeouts.
+    /// Microseconds since an arbitrary start. It never decreases, counts a suspension of the
+    /// operating system, and drives all timeouts.
     pub monotonic_us: u64,
     /// Unix time, which may jump. It is only recorded, or compared with recorded times.
     pub unix_ms: u64,
@@ -56,21 +59,19 @@ pub fn get_unix_ms(time_ms: u64) -> u64 {
 pub const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// Where a replica's estimate of its region's time comes from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeSource {
     /// The clocks of a majority of the region's voters agree.
     #[default]
     Majority,
     /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
-    /// Too many voters run protocol version 1, which has no clock samples.
-    Minority,
     /// No majority agrees, so ledger time is paused.
     None,
 }
 
 /// The Unix times between which the true time lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeBounds {
     /// A time that has passed, or 0. Unless the time is paused, a block may have it.
     pub earliest_ms: u64,

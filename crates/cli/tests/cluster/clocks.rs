@@ -54,9 +54,13 @@ impl SteppedCluster {
     }
 
     fn set_clock_offset(&self, replica: &ReplicaName, offset_seconds: i64) {
-        let path = self.get_replica_files(replica).config.with_file_name("clock-offset");
+        self.set_shim_value(replica, "clock-offset", offset_seconds);
+    }
+
+    fn set_shim_value(&self, replica: &ReplicaName, name: &str, seconds: i64) {
+        let path = self.get_replica_files(replica).config.with_file_name(name);
         let temporary_path = path.with_extension("new");
-        std::os::unix::fs::symlink(offset_seconds.to_string(), &temporary_path).unwrap();
+        std::os::unix::fs::symlink(seconds.to_string(), &temporary_path).unwrap();
         std::fs::rename(temporary_path, path).unwrap();
     }
 

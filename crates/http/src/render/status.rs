@@ -102,7 +102,6 @@ fn render_clock(clock: ClockStatus) -> api::Clock {
         source: match clock.source {
             TimeSource::Majority => api::TimeSource::Majority,
             TimeSource::OtherRegions => api::TimeSource::OtherRegions,
-            TimeSource::Minority => api::TimeSource::Minority,
             TimeSource::None => api::TimeSource::None,
         },
         is_unconfirmed: clock.bounds.is_some() && clock.source != TimeSource::None,

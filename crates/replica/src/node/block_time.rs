@@ -37,20 +37,22 @@ pub(super) struct ClockState {
 
 impl Node {
     pub(super) fn poll_clock(&mut self, now: Now, ports: &impl Ports) {
-        if now.monotonic_us < self.clock.next_request_us
-            && !self.context.clock.lock().needs_new_round(now)
+        if now.monotonic_us >= self.clock.next_request_us
+            || self.context.clock.lock().has_wall_clock_gained(now)
         {
-            return;
+            self.start_clock_round(now, ports);
         }
-        let membership = self.context.get_membership();
-        let voters: Vec<_> = membership.get_current().list_voters().collect();
-        let versions = self.context.peer_versions.list_members(membership.get_current());
-        let has_version_1_voter = voters.iter().any(|it| versions[it] == Some(ProtocolVersion::V1));
+    }
+
+    /// Samples the voters, and also asks the leader if too few of them have answered lately.
+    pub(super) fn start_clock_round(&mut self, now: Now, ports: &impl Ports) {
+        let voters: Vec<_> = self.context.get_membership().get_current().list_voters().collect();
         let peer_count = self.count_clock_peers();
         self.poll_confirmation(now);
         let mut clock = self.context.clock.lock();
-        let request = clock.start_round(voters.clone(), has_version_1_voter, peer_count, now);
-        let status = clock.estimate_time(now);
+        let needs_leader_time = clock.needs_leader_time(now);
+        let request = clock.start_round(voters.clone(), peer_count, now);
+        let status = clock.estimate_own_time(now);
         self.clock.paused_since_us.take_if(|_| status.source != TimeSource::None);
         let is_awaited = (self.clock.paused_since_us)
             .is_some_and(|since_us| now.monotonic_us < since_us + SAMPLING_TIMEOUT_US);
@@ -58,21 +60,16 @@ impl Node {
         drop(clock);
         self.clock.next_request_us =
             now.monotonic_us + if is_complete { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
-        self.send_clock_request(&voters, request, now, ports);
-    }
-
-    /// Sends `request`, which has the monotonic time of `now`, to the other `voters`.
-    pub(super) fn send_clock_request(
-        &mut self,
-        voters: &[u8],
-        request: ClockMessage,
-        now: Now,
-        ports: &impl Ports,
-    ) {
         self.clock.waiters.record_request(now.monotonic_ms());
         let own_replica = self.context.replica();
-        for &voter in voters.iter().filter(|&&voter| voter != own_replica) {
+        for voter in voters.into_iter().filter(|&voter| voter != own_replica) {
             self.send_message(voter, NodeMessage::Clock(request.clone()), ports);
+        }
+        if let Some(leader) = self.epoch.1.filter(|&it| needs_leader_time && it != own_replica)
+            && self.context.peer_versions.get_version(leader) != Some(ProtocolVersion::V3)
+        {
+            let request = ClockMessage::TimeRequest(now.monotonic_ms());
+            self.send_message(leader, NodeMessage::Clock(request), ports);
         }
     }
 
@@ -83,18 +80,19 @@ impl Node {
         ports: &impl Ports,
     ) {
         let now = ports.now();
-        let mut clock = self.context.clock.lock();
-        let ClockMessage::Request(requested_at_ms) = message else {
-            self.clock.waiters.record_reply(from, message.get_request_time_ms());
-            return clock.handle_replica_reply(from, message, now);
-        };
-        let reply = clock.create_replica_reply(requested_at_ms, now);
-        let reply = match self.context.peer_versions.get_version(from) {
-            Some(version) if version < ProtocolVersion::V3 => ClockMessage::Reply(reply),
-            _ => clock.add_reference(reply, now),
-        };
-        drop(clock);
-        self.send_message(from, NodeMessage::Clock(reply), ports);
+        match message {
+            ClockMessage::Request(requested_at_ms) => {
+                let clock = self.context.clock.lock();
+                let reply =
+                    clock.add_reference(clock.create_replica_reply(requested_at_ms, now), now);
+                drop(clock);
+                self.send_message(from, NodeMessage::Clock(reply), ports);
+            }
+            ClockMessage::TimeRequest(requested_at_ms) => {
+                self.receive_time_request(from, requested_at_ms, now);
+            }
+            reply => self.context.clock.lock().handle_replica_reply(from, reply, now),
+        }
     }
 
     /// Returns the `time_ms` of a block that has no transfer, if it has one.
@@ -107,7 +105,7 @@ impl Node {
     pub(super) fn choose_round_time(&mut self, now: Now) -> Option<RoundTime> {
         let is_waiting = self.poll_confirmation(now);
         let clock = self.context.clock.lock();
-        let (mut status, has_reference) = (clock.estimate_time(now), clock.has_reference());
+        let (mut status, has_reference) = (clock.estimate_own_time(now), clock.has_reference());
         drop(clock);
         let is_paused = status.source == TimeSource::None;
         self.clock.paused_since_us.take_if(|_| !is_paused);
@@ -116,7 +114,6 @@ impl Node {
         self.context.is_waiting_for_time.store(is_delayed, Ordering::Relaxed);
         let can_order = match status.source {
             TimeSource::None => self.has_sampling_timed_out(now),
-            TimeSource::Minority => true,
             TimeSource::Majority | TimeSource::OtherRegions if is_waiting => {
                 let earliest_ms = restart_time_ms?;
                 status.bounds = Some(TimeBounds { earliest_ms, ..TimeBounds::UNKNOWN });
@@ -170,7 +167,7 @@ impl Node {
         self.context.genesis.region_ids().filter(|&it| it != own_region && !has_alarm(it)).count()
     }
 
-    /// After a restart of the whole region, a long outage looks like clocks that came up wrong.
+    /// After a reboot of the whole region, a long outage looks like clocks that came up wrong.
     /// Accepts them once the wait for the other regions is over, and returns whether it continues.
     fn poll_confirmation(&mut self, now: Now) -> bool {
         if self.context.clock.lock().has_reference() {
@@ -212,17 +209,12 @@ impl Node {
         let context = &self.context;
         let is_new_chain = context.executed_time_ms.load(Ordering::Relaxed) == 0
             && context.cluster_id.get_creation_time_ms().is_none();
-        let can_be_confirmed = match &self.leader_state {
-            Some(_) if is_new_chain => false,
-            Some((it, _)) if context.history.get_height() < it.start_height => return None,
-            Some(_) => self.count_clock_peers() > 0,
-            // A follower gets the reference from its leader, unless that runs an earlier release.
-            None => match context.peer_versions.get_version(self.epoch.1?)? {
-                ProtocolVersion::V1 => false,
-                ProtocolVersion::V2 => context.genesis.regions().len() > 1,
-                _ => return None,
-            },
-        };
+        // A follower gets the reference from its leader.
+        let (leadership, _) = self.leader_state.as_ref()?;
+        if !is_new_chain && context.history.get_height() < leadership.start_height {
+            return None;
+        }
+        let can_be_confirmed = !is_new_chain && self.count_clock_peers() > 0;
         let timeout_us = CONFIRMATION_TIMEOUT_US.max(context.settings.unproven_wait_ms * 1000);
         Some(if can_be_confirmed { timeout_us } else { 0 })
     }
@@ -231,9 +223,7 @@ impl Node {
 /// Returns the deadlines that a block at the Unix time `ledger_ms` could judge wrongly.
 fn find_undecidable_deadlines(status: &ClockStatus, ledger_ms: u64) -> Range<u64> {
     let earliest_ms = status.bounds.map_or(status.unix_ms, |it| it.earliest_ms);
-    let is_ledger_ahead = status.source != TimeSource::Minority
-        && earliest_ms > 0
-        && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
+    let is_ledger_ahead = earliest_ms > 0 && ledger_ms > earliest_ms + CLOCK_TOLERANCE_MS;
     let start_ms = if is_ledger_ahead { earliest_ms } else { ledger_ms };
     start_ms..status.bounds.map_or(0, |it| it.latest_ms).max(ledger_ms)
 }

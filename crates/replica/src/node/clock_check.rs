@@ -1,11 +1,11 @@
 //! Delays what depends on the time until the voters have shown that this machine has missed none.
 
 use futures_channel::oneshot;
-use zledger_types::{AdminAction, Command, Now, ProtocolVersion, Request};
+use zledger_types::{AdminAction, CLOCK_TOLERANCE_MS, Command, Now, Request};
 
 use super::batcher::Origin;
 use super::clock::ClockMessage;
-use super::{Leadership, Node, Submission};
+use super::{Leadership, Node, NodeMessage, Submission};
 use crate::Ports;
 
 /// An item of the node's [`ProbeQueue`](super::clock::ProbeQueue).
@@ -14,10 +14,16 @@ pub(super) enum ClockWaiter {
     Delivery(Leadership, Command),
     /// A reader of the time, which is dropped at the monotonic time in microseconds.
     Reader(oneshot::Sender<()>, u64),
+    /// A [`ClockMessage::TimeRequest`], which is dropped at the monotonic time `deadline_us`.
+    Follower {
+        replica: u8,
+        requested_at_ms: u64,
+        deadline_us: u64,
+    },
 }
 
 impl Node {
-    /// Passes a submission for the leader of `term` to the batcher, now or after a probe.
+    /// Passes a submission for the leader of `term` to the batcher, now or after a new round.
     pub(super) fn receive_submission(
         &mut self,
         term: u64,
@@ -74,36 +80,53 @@ impl Node {
         self.clock.waiters.push_item(ClockWaiter::Reader(reply, deadline_us), now.monotonic_ms());
     }
 
-    /// Releases the waiters that have their replies, sends a probe if one is due, and returns the
+    pub(super) fn receive_time_request(&mut self, replica: u8, requested_at_ms: u64, now: Now) {
+        let deadline_us = now.monotonic_us + 1000 * CLOCK_TOLERANCE_MS;
+        let waiter = ClockWaiter::Follower { replica, requested_at_ms, deadline_us };
+        self.clock.waiters.push_item(waiter, now.monotonic_ms());
+    }
+
+    /// Releases the waiters that have their replies, starts a round if one is due, and returns the
     /// monotonic time of the next one in microseconds.
     pub(super) fn poll_clock_waiters(&mut self, ports: &impl Ports) -> Option<u64> {
         if self.clock.waiters.is_empty() {
             return None;
         }
-        let (now, membership) = (ports.now(), self.context.get_membership());
-        let voters: Vec<_> = membership.get_current().list_voters().collect();
-        // A voter of version 1 answers no request.
-        while let Some(waiter) = self.clock.waiters.pop_item(&voters, |voter| {
-            voter == self.context.replica()
-                || self.context.peer_versions.get_version(voter) == Some(ProtocolVersion::V1)
-        }) {
-            self.release_waiter(waiter, now, ports);
-        }
-        if self.clock.waiters.get_due_time_ms()? <= now.monotonic_ms() {
+        let now = ports.now();
+        if self.release_answered_waiters(now, ports)? <= now.monotonic_ms() {
             let current = self.leader_state.as_ref().map(|it| it.0);
             self.clock.waiters.retain_items(|waiter| match waiter {
                 ClockWaiter::Submission(it, ..) | ClockWaiter::Delivery(it, _) => {
                     Some(*it) == current
                 }
-                ClockWaiter::Reader(_, deadline_us) => now.monotonic_us < *deadline_us,
+                ClockWaiter::Reader(_, deadline_us) | ClockWaiter::Follower { deadline_us, .. } => {
+                    now.monotonic_us < *deadline_us
+                }
             });
-            self.send_clock_request(&voters, ClockMessage::Request(now.monotonic_ms()), now, ports);
+            self.start_clock_round(now, ports);
         }
-        self.clock.waiters.get_due_time_ms().map(|it| 1000 * it)
+        // The round of a sole voter is complete at once.
+        self.release_answered_waiters(now, ports).map(|it| 1000 * it)
+    }
+
+    /// Returns the monotonic time in milliseconds at which the other waiters need a round.
+    fn release_answered_waiters(&mut self, now: Now, ports: &impl Ports) -> Option<u64> {
+        let clock = self.context.clock.lock();
+        let (answered_ms, is_agreed) = (clock.get_answered_time_ms(), clock.is_last_round_agreed());
+        drop(clock);
+        while let Some(waiter) = self.clock.waiters.pop_item(answered_ms) {
+            self.release_waiter(waiter, now, ports);
+        }
+        self.clock.waiters.get_due_time_ms(is_agreed)
     }
 
     fn release_waiter(&mut self, waiter: ClockWaiter, now: Now, ports: &impl Ports) {
         match (waiter, &mut self.leader_state) {
+            (ClockWaiter::Follower { replica, requested_at_ms, .. }, _) => {
+                let reply = self.context.clock.lock().create_time_reply(requested_at_ms, now);
+                let message = ClockMessage::TimeReply(Box::new(reply));
+                self.send_message(replica, NodeMessage::Clock(message), ports);
+            }
             (ClockWaiter::Reader(reply, _), _) => _ = reply.send(()),
             (ClockWaiter::Submission(leadership, origin, submission), Some((current, batcher)))
                 if leadership == *current =>

@@ -164,16 +164,13 @@ impl NodeMessage {
                 ProtocolVersion::find_highest(versions).max(ProtocolVersion::V3)
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
-            Self::Answer(_, Err(SubmitError::UndecidableDeadline))
-            | Self::Clock(ClockMessage::ReferenceReply(_) | ClockMessage::RecordReply(_)) => {
-                ProtocolVersion::V3
-            }
+            Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::Fitness(_) => ProtocolVersion::V3,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }
-            Self::Clock(_) => ProtocolVersion::V2,
+            Self::Clock(message) => message.get_version(),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use zledger_types::{
     BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    TimeSource, get_unix_ms,
+    get_unix_ms,
 };
 
 use super::Service;
@@ -73,10 +73,7 @@ impl<P: Ports> Service<P> {
         let lag_ms = clock.region_skew_ms.unwrap_or(0).min(0).unsigned_abs();
         let earliest_ms = clock.bounds.map(|it| it.earliest_ms).filter(|&it| it > 0);
         let now_ms = earliest_ms.unwrap_or(clock.unix_ms) + lag_ms;
-        if clock.source == TimeSource::Minority
-            || end_ms <= now_ms
-            || ledger_ms <= now_ms + MAX_ESTIMATE_LAG_MS
-        {
+        if end_ms <= now_ms || ledger_ms <= now_ms + MAX_ESTIMATE_LAG_MS {
             Ok(true)
         } else if clock.bounds.is_some_and(|it| end_ms <= it.latest_ms) {
             let cause =

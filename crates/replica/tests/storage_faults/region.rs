@@ -28,7 +28,7 @@ pub const LOG_OPTIONS: LogOptions =
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
     booted_at_us: Rc<Cell<u64>>,
-    /// The time that the wall and monotonic clocks have both missed.
+    /// The time that all clocks have missed.
     frozen_us: Rc<Cell<u64>>,
     pub uptime_offset_ms: Rc<Cell<u64>>,
     pub clock_offset_ms: Rc<Cell<i64>>,
@@ -53,7 +53,7 @@ impl Ports for TestPorts {
     }
 
     fn get_uptime_ms(&self) -> u64 {
-        (self.now_us.get() - self.booted_at_us.get()) / 1000 + self.uptime_offset_ms.get()
+        (self.now().monotonic_us - self.booted_at_us.get()) / 1000 + self.uptime_offset_ms.get()
     }
 
     fn get_boot_id(&self) -> u32 {
@@ -93,6 +93,8 @@ pub struct Machine {
     pub is_maintenance_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
+    /// The replicas to which its messages are dropped.
+    pub unreachable_peers: Vec<usize>,
     /// Whether the replies to its requests for a log repair are delayed.
     pub are_calls_stalled: bool,
 }
@@ -151,6 +153,7 @@ impl Region {
             is_executor_stalled: false,
             is_maintenance_stalled: false,
             is_isolated: false,
+            unreachable_peers: Vec::new(),
             are_calls_stalled: false,
         };
         let mut settings = Settings {
@@ -235,7 +238,7 @@ impl Region {
         self.kill(index);
         self.machines[index].disk.crash(seed);
         self.machines[index].ports.marker.take();
-        self.machines[index].ports.booted_at_us.set(self.now_us.get());
+        self.machines[index].ports.booted_at_us.set(self.machines[index].ports.now().monotonic_us);
     }
 
     pub fn get_service(&self, index: usize) -> Service<TestPorts> {
@@ -264,7 +267,7 @@ impl Region {
         self.now_us.set(self.now_us.get() + 1000 * duration_ms);
     }
 
-    /// Runs `work` while the machine `index` is paused with both its clocks stopped.
+    /// Runs `work` while the machine `index` is paused with all its clocks stopped.
     pub fn freeze_during(&mut self, index: usize, work: impl FnOnce(&mut Self)) {
         let (replica, start_us) = (self.machines[index].replica.take(), self.now_us.get());
         work(self);
@@ -414,8 +417,11 @@ impl Region {
 
     fn run_replica(&mut self, index: usize) -> io::Result<()> {
         let is_isolated = self.machines[index].is_isolated;
-        let reachable = Vec::from_iter(self.machines.iter().map(|machine| {
-            let is_reachable = machine.replica.is_some() && !machine.is_isolated && !is_isolated;
+        let reachable = Vec::from_iter(self.machines.iter().enumerate().map(|(peer, machine)| {
+            let is_reachable = machine.replica.is_some()
+                && !machine.is_isolated
+                && !is_isolated
+                && !self.machines[index].unreachable_peers.contains(&peer);
             is_reachable.then(|| machine.ports.clone())
         }));
         let Machine {

@@ -21,6 +21,15 @@ impl SteppedCluster {
         self.restart_replicas(&[replica]).await;
     }
 
+    /// Like [`Self::restart_with_offset`], but the uptime no longer shows the downtime.
+    async fn reboot_with_offset(&self, offset_seconds: i64) {
+        let replica = ReplicaName::new("sg", 0);
+        self.controller.kill(&replica).await.unwrap();
+        self.remove_marker(&replica);
+        self.set_clock_offset(&replica, offset_seconds);
+        self.restart_replicas(&[replica]).await;
+    }
+
     /// Asserts that `request` gets no outcome from `replica`, and a refusal that names the cause.
     async fn check_undecided(&self, replica: &ReplicaName, request: &TransferRequest) {
         let client = self.pin_client("bank-1", replica).with_timeout(REFUSAL_TIMEOUT);
@@ -30,6 +39,22 @@ impl SteppedCluster {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn suspension_of_a_cut_off_region_moves_no_booking_time() {
+    const SUSPENSION_SECONDS: u64 = 3;
+    let cluster = SteppedCluster::start(&REGIONS[..2], 1).await;
+    let [replica, other] = [0, 1].map(|index| ReplicaName::new(REGIONS[index], 0));
+    cluster.controller.kill(&other).await.unwrap();
+    cluster.controller.pause(&replica).await.unwrap();
+    // The monotonic clock must not decrease, so the pause lasts longer than the suspension.
+    tokio::time::sleep(Duration::from_millis(1000 * SUSPENSION_SECONDS + 500)).await;
+    cluster.set_shim_value(&replica, "suspension", SUSPENSION_SECONDS as i64);
+    cluster.controller.resume(&replica).await.unwrap();
+    let sent_time = Timestamp::now();
+    let time = cluster.settle_before_deadline("sg:1:1", "sg:1:2").await;
+    assert!(time + TOLERANCE >= sent_time, "sent at {sent_time}, booked at {time}");
 }
 
 #[tokio::test]
@@ -54,12 +79,14 @@ async fn restart_with_a_small_lead_moves_no_time() {
     let cluster = SteppedCluster::start(&REGIONS, 1).await;
     cluster.restart_with_offset(30).await;
     cluster.check_time("sg:1:1", "sg:1:2").await;
+    cluster.reboot_with_offset(30).await;
+    cluster.check_time("sg:1:1", "sg:1:2").await;
 }
 
 #[tokio::test]
 async fn restart_that_the_other_region_contradicts_decides_no_scheduled_payment() {
     let cluster = SteppedCluster::start(&REGIONS[..2], 1).await;
-    cluster.restart_with_offset(STEP_SECONDS).await;
+    cluster.reboot_with_offset(STEP_SECONDS).await;
     cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
     let (now, id) = (Timestamp::now(), Uuid::new_v4());
     let message = format!(
@@ -115,7 +142,7 @@ async fn step_during_an_outage_moves_no_time_even_after_a_rolling_restart() {
 async fn check_contradiction_after_restart(offset_seconds: i64, deadline_delay: SignedDuration) {
     let cluster = SteppedCluster::start(&REGIONS[..2], 1).await;
     let [replica, other] = [0, 1].map(|index| ReplicaName::new(REGIONS[index], 0));
-    cluster.restart_with_offset(offset_seconds).await;
+    cluster.reboot_with_offset(offset_seconds).await;
     cluster.wait_for_clock(&replica, |it| is_near(it.region_skew_ms, 1000 * offset_seconds)).await;
     cluster.controller.kill(&other).await.unwrap();
     let request = build_transfer_with_deadline("sg:1:1", "sg:1:2", deadline_delay);
@@ -175,6 +202,7 @@ async fn paused_ledger_time_in_the_future_expires_no_deadline_and_closes_no_stat
     let (replicas, end) = (cluster.topology.list_replicas(), Timestamp::now() + HOUR);
     for offset_seconds in [STEP_SECONDS, 0] {
         cluster.kill_replicas(&replicas).await;
+        replicas.iter().for_each(|it| cluster.remove_marker(it));
         cluster.set_region_offset("sg", offset_seconds);
         cluster.restart_replicas(&replicas).await;
         wait_until("the period is closed only by clocks that are ahead", async || {
@@ -230,18 +258,18 @@ async fn reset_is_refused_while_the_other_regions_are_ahead() {
 }
 
 /// Returns the closed camt.053 of one period before and after a reset. The ledger has one region, so
-/// nothing contradicts the clock with which it restarts.
+/// nothing contradicts the clock with which it reboots.
 async fn fetch_statements_around_reset() -> [String; 2] {
     let cluster = SteppedCluster::start(&["sg"], 1).await;
     let end = Timestamp::now() + HOUR;
     let is_closed = async || cluster.read_statement("sg:1:2", Some(end)).await.summary.is_closed;
     let fetch_statement = async || {
-        cluster.restart_with_offset(STEP_SECONDS).await;
+        cluster.reboot_with_offset(STEP_SECONDS).await;
         wait_until("the period is closed", is_closed).await;
         cluster.run_text(&format!("account statement sg:1:2 --format camt053 --to {end:.0}")).await
     };
     let first = fetch_statement().await;
-    cluster.restart_with_offset(0).await;
+    cluster.reboot_with_offset(0).await;
     wait_until("the period is known not to have ended", async || !is_closed().await).await;
     cluster.run_text("admin time reset").await;
     cluster.check_time("sg:1:1", "sg:1:2").await;

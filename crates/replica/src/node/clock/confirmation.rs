@@ -2,18 +2,18 @@
 //!
 //! The *reference* is the last confirmed time, advanced by the monotonic clock. A time that
 //! continues it is confirmed. Any other is a *step*, which a majority of the regions must confirm.
-//! Voters exchange their references, so only a restart of all of them loses it, which leaves the
+//! A reference survives a restart of its replica, and voters exchange their
+//! [`references`](super::references). So only a reboot of all of them loses it, which leaves the
 //! [`record`](super::record). A reference that no other region has had ends when they contradict it.
-
-use std::collections::BTreeMap;
 
 use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
 
 use super::record::RESTORED_SAMPLE_KEY;
-use super::rounds::MAX_VOTER_AGE_MS;
 use super::sample::{Reading, Sample, find_median};
-use super::step_filter::STEP_DELAY_MS;
 use super::{MAX_REGION_AGE_MS, RegionClock};
+
+/// A region that has no other one to ask confirms a step once it has lasted this long.
+const STEP_DELAY_MS: u64 = 60_000;
 
 /// An agreed time that continues no reference.
 pub(super) struct Step {
@@ -39,10 +39,9 @@ impl RegionClock {
     pub(super) fn update_reference(&mut self, now: Now) {
         let create_sample = |reading| Sample::new(reading, 0, 0, now.monotonic_ms());
         let reference = self.read_reference(now);
-        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
+        let own = self.read_own_reference(now);
         // After a pause of this machine, the voters are also ahead of what they had before.
-        let is_superseded = (self.superseded_reference.zip(reference))
-            .is_some_and(|(it, median)| it.get_reading(now.monotonic_ms()).is_near(median));
+        let is_superseded = reference.is_some_and(|it| self.is_superseded(it, now));
         if !is_superseded && own.is_some_and(|it| self.has_missed_time(it, now)) {
             self.reference = reference.map(create_sample);
             self.expire_region_samples(now);
@@ -50,8 +49,10 @@ impl RegionClock {
         let (_, agreed) = self.read_clocks(now);
         self.reference.take_if(|_| reference.is_none());
         let stepped = agreed.filter(|it| !reference.is_some_and(|other| it.is_near(other)));
+        // A round may have a majority before it has agreement, which must not restart a step.
         self.step.take_if(|step| {
-            !stepped.is_some_and(|it| it.is_near(step.first_sample.get_reading(now.monotonic_ms())))
+            let first = step.first_sample.get_reading(now.monotonic_ms());
+            agreed.is_some() && !stepped.is_some_and(|it| it.is_near(first))
         });
         if let Some(stepped) = stepped {
             let (regions, first_sample) = (self.read_last_regions(now), create_sample(stepped));
@@ -64,12 +65,13 @@ impl RegionClock {
         // As the reference, a later time of most regions bounds the time in an outage too.
         let later = agreed.and_then(|it| self.find_later_global_time(it, now));
         let confirmed = confirmed.map(|it| later.unwrap_or(it));
+        // Until the clocks agree, nothing shows whether the voters that have answered were paused.
+        let adopted = agreed.and(reference);
         self.reference =
-            confirmed.map(create_sample).or(self.reference).or(reference.map(create_sample));
+            confirmed.map(create_sample).or(self.reference).or(adopted.map(create_sample));
         self.record_correction(own, now);
-        self.is_witnessed = self.reference.is_some_and(|own| {
-            let own = own.get_reading(now.monotonic_ms());
-            self.is_witnessed || self.read_regions(now).iter().any(|it| it.is_near(own))
+        self.is_witnessed = self.read_own_reference(now).is_some_and(|own| {
+            self.has_witness(own, now) || self.read_regions(now).iter().any(|it| it.is_near(own))
         });
     }
 
@@ -79,20 +81,12 @@ impl RegionClock {
         self.superseded_reference.take_if(|it| it.get_age_ms(monotonic_ms) > MAX_REGION_AGE_MS);
         let own = self.reference.map(|it| it.get_reading(monotonic_ms));
         if own.zip(previous).map_or(own != previous, |(own, it)| !own.is_near(it))
-            && let Some(later) = (self.list_references(now).chain(previous))
+            && let Some(later) = (self.list_references(now).map(|it| it.0).chain(previous))
                 .filter(|it| own.is_none_or(|own| it.is_ahead_of(own)))
                 .reduce(Reading::extend_to)
         {
             self.superseded_reference = Some(Sample::new(later, 0, 0, monotonic_ms));
         }
-    }
-
-    /// Returns whether a voter's `reference` is behind the own or the median one, and behind the clocks.
-    /// Its monotonic clock may then have stood still, so that its samples of the regions are behind as well.
-    pub(super) fn has_missed_time(&self, reference: Reading, now: Now) -> bool {
-        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
-        self.read_reference(now).into_iter().chain(own).any(|it| it.is_ahead_of(reference))
-            && self.read_agreed_median(now).is_none_or(|it| it.is_ahead_of(reference))
     }
 
     /// Corrects `status`, whose time is that of `agreed`, unless that is confirmed.
@@ -114,7 +108,8 @@ impl RegionClock {
             (None, Some(reference)) => {
                 let bounds = find_bounds(unix_ms, [agreed, reference]);
                 unix_ms = bounds.earliest_ms;
-                Some(bounds)
+                let latest_ms = bounds.latest_ms.max(self.find_latest_reference_ms(now));
+                Some(TimeBounds { latest_ms, ..bounds })
             }
             (None, None) if self.is_contradicted(now) => {
                 let bounds = find_bounds(unix_ms, self.read_last_regions(now));
@@ -126,20 +121,24 @@ impl RegionClock {
         ClockStatus { unix_ms, source, bounds, ..status }
     }
 
-    /// Returns the bounds of the time while no majority of the voters' `readings` agrees.
-    pub(super) fn find_paused_bounds(&self, readings: &mut [Reading], now: Now) -> TimeBounds {
-        let median = find_median(readings, self.get_majority());
+    /// Returns the bounds of the time while no majority of the voters' clocks agrees.
+    pub(super) fn find_paused_bounds(&self, now: Now) -> TimeBounds {
+        let replies = self.select_round(now).readings;
+        let mut readings: Vec<_> = replies.iter().map(|&(_, reading)| reading).collect();
+        let median = find_median(&mut readings, self.get_majority());
         let range = match self.read_reference(now) {
             Some(reference) => Some(median.map_or(reference, |it| it.extend_to(reference))),
             None => median.and(readings.iter().copied().reduce(Reading::extend_to)),
         };
-        // Most references, and the median, can have missed a suspension.
-        let later_times = self.list_voter_readings(&self.later_times, now);
-        let references_ms = self.list_references(now).chain(later_times).map(|it| it.latest_ms);
-        let latest_ms = references_ms.chain(median.is_none().then_some(now.unix_ms)).max();
+        // A rebooted voter has only its wall clock, and may be the only one that was not paused.
+        let latest_ms = (replies.iter())
+            .filter(|&&(voter, _)| self.read_replica_reference(voter, now).is_none())
+            .map(|(_, reading)| reading.latest_ms)
+            .chain(median.is_none().then_some(now.unix_ms))
+            .fold(self.find_latest_reference_ms(now), u64::max);
         range.map_or(TimeBounds::UNKNOWN, |it| TimeBounds {
             earliest_ms: it.earliest_ms,
-            latest_ms: it.latest_ms.max(latest_ms.unwrap_or(0)).saturating_add(CLOCK_TOLERANCE_MS),
+            latest_ms: it.latest_ms.max(latest_ms).saturating_add(CLOCK_TOLERANCE_MS),
         })
     }
 
@@ -226,44 +225,9 @@ impl RegionClock {
         2 * readings.filter(|it| it.is_near(agreed)).count() > self.peer_count + 1
     }
 
-    /// Returns this replica's reference and the voters' current ones.
-    fn list_references(&self, now: Now) -> impl Iterator<Item = Reading> {
-        let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
-        self.list_voter_readings(&self.voter_references, now).chain(own)
-    }
-
-    /// Returns the readings of those `samples` that are current, and of a voter.
-    fn list_voter_readings(
-        &self,
-        samples: &BTreeMap<u8, Sample>,
-        now: Now,
-    ) -> impl Iterator<Item = Reading> {
-        let monotonic_ms = now.monotonic_ms();
-        (self.voters.iter().filter_map(|voter| samples.get(voter)))
-            .filter(move |sample| sample.get_age_ms(monotonic_ms) <= MAX_VOTER_AGE_MS)
-            .map(move |sample| sample.get_reading(monotonic_ms))
-    }
-
-    /// Returns the median of the known references, so that no single monotonic clock decides it.
-    pub(super) fn read_reference(&self, now: Now) -> Option<Reading> {
-        let monotonic_ms = now.monotonic_ms();
-        let mut readings: Vec<_> = self.list_references(now).collect();
-        let count = readings.len();
-        let lower = find_median(&mut readings, count / 2 + 1)?;
-        // The clocks decide a tie, in which the lower reference may have missed a suspension.
-        let median = (find_median(&mut readings, count.div_ceil(2)))
-            .filter(|upper| !upper.is_near(lower))
-            .filter(|upper| self.read_agreed_median(now).is_some_and(|it| it.is_near(*upper)))
-            .unwrap_or(lower);
-        // The own one has no network delay, which would accumulate with every exchange.
-        let own = self.reference.map(|it| it.get_reading(monotonic_ms));
-        Some(own.filter(|it| it.is_near(median)).unwrap_or(median))
-            .filter(|it| !self.is_refuted(*it, now))
-    }
-
     /// Returns whether the sampled regions contradict a `reference` that none of them has had.
-    fn is_refuted(&self, reference: Reading, now: Now) -> bool {
-        if self.is_witnessed || self.peer_count == 0 {
+    pub(super) fn is_refuted(&self, reference: Reading, now: Now) -> bool {
+        if self.is_witnessed || self.peer_count == 0 || self.has_witness(reference, now) {
             return false;
         }
         let regions: Vec<_> = (self.list_last_region_samples(now))

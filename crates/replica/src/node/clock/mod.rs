@@ -5,28 +5,28 @@
 //! regions agrees on an earlier one, or it lacks [`confirmation`]. See `journal/ledger-time.md`.
 
 mod confirmation;
-mod pause;
+mod leader_time;
 mod probe;
 mod record;
+mod references;
 mod region_sampler;
 mod rounds;
 mod sample;
-mod step_filter;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, RegionId, TimeSource};
+use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, ProtocolVersion, RegionId, TimeSource};
 
+use self::leader_time::{LeaderTime, TimeReply};
 pub(crate) use self::probe::ProbeQueue;
 pub(crate) use self::record::TimeRecordWriter;
 use self::record::{RESTORED_SAMPLE_KEY, TimeRecord};
 pub(crate) use self::region_sampler::RegionSampler;
 use self::rounds::{Round, Rounds};
 use self::sample::{Reading, Sample, find_median, has_agreement};
-use self::step_filter::{StepFilter, extrapolate};
 
 pub(crate) const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 /// Replaces [`SAMPLE_INTERVAL_US`] while samples are missing.
@@ -51,16 +51,18 @@ pub enum ClockMessage {
     ReferenceReply(ReferenceReply),
     /// From protocol version 3 on, the reply of a replica that has a record, but no reference time.
     RecordReply(Box<RecordReply>),
+    /// From protocol version 4 on, asks the leader for its estimate. Has the sender's monotonic time.
+    TimeRequest(u64),
+    /// Answers a `TimeRequest` after a round that began after its arrival.
+    TimeReply(Box<TimeReply>),
 }
 
 impl ClockMessage {
-    /// Returns the monotonic time of the request that this message is, or answers.
-    pub(crate) fn get_request_time_ms(&self) -> u64 {
+    pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Request(requested_at_ms) => *requested_at_ms,
-            Self::Reply(reply) => reply.requested_at_ms,
-            Self::ReferenceReply(message) => message.reply.requested_at_ms,
-            Self::RecordReply(message) => message.reply.requested_at_ms,
+            Self::Request(_) | Self::Reply(_) => ProtocolVersion::V2,
+            Self::ReferenceReply(_) | Self::RecordReply(_) => ProtocolVersion::V3,
+            Self::TimeRequest(_) | Self::TimeReply(_) => ProtocolVersion::V4,
         }
     }
 }
@@ -101,8 +103,6 @@ pub(crate) struct RegionClock {
     region_count: usize,
     replica: u8,
     voters: Vec<u8>,
-    /// Whether a voter runs a release that answers no request.
-    has_version_1_voter: bool,
     /// The number of other regions with which the protocol version and the alarms allow samples.
     peer_count: usize,
     rounds: Rounds,
@@ -111,8 +111,6 @@ pub(crate) struct RegionClock {
     is_witnessed: bool,
     /// The previous process's record until it is used.
     loaded_record: Option<TimeRecord>,
-    /// Whether that record is from this boot of the machine, so that its prediction is no mere lower bound.
-    is_prediction_exact: bool,
     /// The newest of this replica's records and the relayed ones.
     newest_record: Option<TimeRecord>,
     has_compared_record: bool,
@@ -121,21 +119,19 @@ pub(crate) struct RegionClock {
     /// By replica, the time that its loaded record and its uptime predict.
     predictions: BTreeMap<u8, Sample>,
     voter_references: BTreeMap<u8, Sample>,
+    /// The voters whose reference another region has had.
+    witnessed_voters: BTreeSet<u8>,
     /// By voter, the monotonic time since which its reference has been behind by the same amount.
     behind_since_ms: BTreeMap<u8, u64>,
     /// The later reference that voters had when this replica last corrected its own.
     superseded_reference: Option<Sample>,
     step: Option<confirmation::Step>,
     regions: BTreeMap<RegionId, Sample>,
-    own_clock: StepFilter,
+    leader_time: Option<LeaderTime>,
     /// When the last round started.
     last_round_start: Now,
-    /// The monotonic time before which a request may have preceded a suspension of the machine.
+    /// The monotonic time before which a request may have preceded a pause of the machine.
     resumed_at_ms: u64,
-    /// By voter, the last time by its monotonic clock at which both its clocks were ahead of this replica's.
-    later_times: BTreeMap<u8, Sample>,
-    /// Whether such a time has outdated a round since the last one started.
-    has_outdated_round: bool,
 }
 
 impl RegionClock {
@@ -144,60 +140,48 @@ impl RegionClock {
             region_count,
             replica,
             voters,
-            has_version_1_voter: false,
             peer_count: region_count - 1,
             rounds: Rounds::default(),
             reference: None,
             is_witnessed: false,
             loaded_record: None,
-            is_prediction_exact: false,
             newest_record: None,
             has_compared_record: false,
             witnessed_time: None,
             predictions: BTreeMap::new(),
             voter_references: BTreeMap::new(),
+            witnessed_voters: BTreeSet::new(),
             behind_since_ms: BTreeMap::new(),
             superseded_reference: None,
             step: None,
             regions: BTreeMap::new(),
-            own_clock: StepFilter::new(now),
+            leader_time: None,
             last_round_start: now,
             resumed_at_ms: 0,
-            later_times: BTreeMap::new(),
-            has_outdated_round: false,
         }
     }
 
     /// Returns the request for the other voters. Call it at least once in each [`SAMPLE_INTERVAL_US`].
-    pub fn start_round(
-        &mut self,
-        voters: Vec<u8>,
-        has_version_1_voter: bool,
-        peer_count: usize,
-        now: Now,
-    ) -> ClockMessage {
-        (self.voters, self.has_version_1_voter) = (voters, has_version_1_voter);
-        self.peer_count = peer_count;
-        self.own_clock.observe(now);
-        if self.may_have_been_suspended(now) {
-            self.rounds = Rounds::default();
+    pub fn start_round(&mut self, voters: Vec<u8>, peer_count: usize, now: Now) -> ClockMessage {
+        (self.voters, self.peer_count) = (voters, peer_count);
+        if self.has_wall_clock_gained(now) {
+            (self.rounds, self.leader_time) = (Rounds::default(), None);
             self.voter_references.clear();
             self.expire_region_samples(now);
         }
-        (self.last_round_start, self.has_outdated_round) = (now, false);
-        self.rounds.start_round(self.replica, now);
+        self.last_round_start = now;
+        self.rounds.start_round(self.replica, &self.voters, now);
         self.update_reference(now);
         ClockMessage::Request(now.monotonic_ms())
     }
 
-    /// Returns whether the next round must start at once, because the samples may be behind.
-    pub fn needs_new_round(&self, now: Now) -> bool {
-        self.has_outdated_round || self.may_have_been_suspended(now)
+    pub fn is_last_round_agreed(&self) -> bool {
+        self.rounds.is_last_round_agreed()
     }
 
-    /// Returns whether the wall clock has gained on the monotonic one since the last round. The monotonic
-    /// clock does not count a suspension, so every sample may then be behind by that much.
-    fn may_have_been_suspended(&self, now: Now) -> bool {
+    /// Returns whether the wall clock has gained on the monotonic one since the last round, as when a
+    /// hypervisor sets it after a pause. Every sample may then be behind, so a round must start at once.
+    pub fn has_wall_clock_gained(&self, now: Now) -> bool {
         now.unix_ms > extrapolate(self.last_round_start, now) + CLOCK_TOLERANCE_MS
     }
 
@@ -209,7 +193,7 @@ impl RegionClock {
     /// Adds this replica's reference to `reply`, or else its newest record.
     pub fn add_reference(&self, reply: ClockReply, now: Now) -> ClockMessage {
         let (is_witnessed, witnessed_ms) = (self.is_witnessed, self.read_witnessed_ms(now));
-        match (self.reference.map(|it| it.get_reading(now.monotonic_ms())), self.newest_record) {
+        match (self.read_own_reference(now), self.newest_record) {
             (Some(reference), _) => ClockMessage::ReferenceReply(ReferenceReply {
                 reply,
                 reference,
@@ -227,7 +211,7 @@ impl RegionClock {
     /// Answers another replica of the region.
     pub fn create_replica_reply(&self, requested_at_ms: u64, now: Now) -> ClockReply {
         let monotonic_ms = now.monotonic_ms();
-        let added_age_ms = if self.may_have_been_suspended(now) { EXPIRED_AGE_MS } else { 0 };
+        let added_age_ms = if self.has_wall_clock_gained(now) { EXPIRED_AGE_MS } else { 0 };
         let regions = self.list_last_region_samples(now).map(|(&region, sample)| {
             let age_ms = sample.get_age_ms(monotonic_ms).saturating_add(added_age_ms);
             (region, sample.get_reading(monotonic_ms), age_ms)
@@ -250,7 +234,8 @@ impl RegionClock {
 
     pub fn handle_replica_reply(&mut self, from: u8, message: ClockMessage, now: Now) {
         let (ClockReply { requested_at_ms, reading, regions }, reference) = match message {
-            ClockMessage::Request(_) => return,
+            ClockMessage::Request(_) | ClockMessage::TimeRequest(_) => return,
+            ClockMessage::TimeReply(reply) => return self.handle_time_reply(*reply, now),
             ClockMessage::Reply(reply) => (reply, None),
             ClockMessage::ReferenceReply(message) => {
                 let ReferenceReply { reply, reference, is_witnessed, witnessed_ms } = message;
@@ -258,33 +243,30 @@ impl RegionClock {
                 if !Reading::from_exact(witnessed_ms).is_ahead_of(reference) {
                     self.set_witnessed_ms(witnessed_ms.max(self.read_witnessed_ms(now)), now);
                 }
-                self.detect_pause(from, &reply, reference, now);
-                if self.is_behind_own_clocks(reference, now) {
-                    (ClockReply { regions: Vec::new(), ..reply }, None)
-                } else {
-                    (reply, Some((reference, is_witnessed)))
-                }
+                (reply, Some((reference, is_witnessed)))
             }
             ClockMessage::RecordReply(message) => {
                 let RecordReply { reply, record, prediction } = *message;
                 self.merge_record(record, now);
                 if let Some(it) = prediction {
-                    self.detect_pause(from, &reply, it, now);
                     record_sample(&mut self.predictions, from, (it, 0), reply.requested_at_ms, now);
                 }
                 (reply, None)
             }
         };
-        if !self.rounds.record_reading(from, reading, requested_at_ms, now) {
+        if !self.rounds.is_current(requested_at_ms, now) {
             return;
         }
-        let previous = self.voter_references.get(&from).copied();
-        if let Some((reference, is_witnessed)) = reference {
-            let own = self.reference.map(|it| it.get_reading(now.monotonic_ms()));
-            self.is_witnessed |= is_witnessed && own.is_none_or(|it| it.is_near(reference));
-            record_sample(&mut self.voter_references, from, (reference, 0), requested_at_ms, now);
-        }
-        let behind_since_ms = self.track_voter_lag(from, previous, reference.map(|it| it.0), now);
+        let allows_pause = (reference.zip(self.read_own_reference(now)))
+            .is_none_or(|((reference, _), own)| reference.is_ahead_of(own));
+        self.rounds.record_reading(
+            (from, reading),
+            requested_at_ms,
+            allows_pause,
+            &self.voters,
+            now,
+        );
+        let behind_since_ms = self.record_reference(from, reference, requested_at_ms, now);
         // A sample that a pause has made late is from before its sender was found to be behind.
         let is_trusted = |age_ms: u64| {
             behind_since_ms
@@ -307,13 +289,14 @@ impl RegionClock {
 
     /// Returns the region's time. The leads of the ledger and the checkpoint are left at 0.
     pub fn estimate_time(&self, now: Now) -> ClockStatus {
+        self.read_leader_time(now).unwrap_or_else(|| self.estimate_own_time(now))
+    }
+
+    /// Like [`Self::estimate_time`], but only from this replica's own rounds.
+    pub fn estimate_own_time(&self, now: Now) -> ClockStatus {
         match self.read_clocks(now) {
             (status, Some(agreed)) => self.confirm_status(status, agreed, now),
-            (status, None) if status.source == TimeSource::Minority => status,
-            (status, None) => {
-                let bounds = Some(self.find_paused_bounds(&mut self.read_voters(now), now));
-                ClockStatus { bounds, ..status }
-            }
+            (status, None) => ClockStatus { bounds: Some(self.find_paused_bounds(now)), ..status },
         }
     }
 
@@ -334,11 +317,7 @@ impl RegionClock {
                 }
                 _ => (select_time(median, now.unix_ms), TimeSource::Majority, Some(median)),
             },
-            None => {
-                let source =
-                    if self.has_version_1_voter { TimeSource::Minority } else { TimeSource::None };
-                (self.estimate_without_majority(now), source, None)
-            }
+            None => (self.estimate_without_majority(now), TimeSource::None, None),
         };
         let status = ClockStatus {
             unix_ms,
@@ -367,9 +346,10 @@ impl RegionClock {
         find_median(&mut readings, majority).filter(|_| has_agreement(&readings, majority))
     }
 
-    /// Returns the median of the sampled voters, with the replica's own clock free of recent steps.
+    /// Returns the median of the sampled voters, with the reference in place of the own clock.
     fn estimate_without_majority(&self, now: Now) -> u64 {
-        let own_ms = self.own_clock.get_unix_ms(now);
+        let own = self.read_own_reference(now).unwrap_or(Reading::from_exact(now.unix_ms));
+        let own_ms = select_time(own, now.unix_ms);
         let replies = self.select_round(now).readings.into_iter();
         let mut readings: Vec<_> = replies
             .map(|(voter, it)| if voter == self.replica { Reading::from_exact(own_ms) } else { it })
@@ -389,7 +369,7 @@ impl RegionClock {
     }
 
     fn select_round(&self, now: Now) -> Round {
-        match self.may_have_been_suspended(now) {
+        match self.has_wall_clock_gained(now) {
             true => Round::default(),
             false => self.rounds.select_round(&self.voters, now),
         }
@@ -401,7 +381,7 @@ impl RegionClock {
     }
 
     fn list_region_samples(&self, now: Now) -> impl Iterator<Item = (&RegionId, &Sample)> {
-        let samples = self.regions.iter().filter(move |_| !self.may_have_been_suspended(now));
+        let samples = self.regions.iter().filter(move |_| !self.has_wall_clock_gained(now));
         samples
             .filter(move |(_, sample)| sample.get_age_ms(now.monotonic_ms()) <= MAX_REGION_AGE_MS)
     }
@@ -428,6 +408,11 @@ fn select_time(median: Reading, own_ms: u64) -> u64 {
         <= MAX_OWN_SKEW_MS
         && own_ms.saturating_sub(median.earliest_ms) <= CLOCK_TOLERANCE_MS;
     if is_supported { own_ms } else { median.earliest_ms }
+}
+
+/// Returns the Unix time at `now` if the wall clock has not stepped since `earlier`.
+fn extrapolate(earlier: Now, now: Now) -> u64 {
+    earlier.unix_ms + now.monotonic_ms().saturating_sub(earlier.monotonic_ms())
 }
 
 /// Keeps the newer sample, since replies can be reordered and relayed.

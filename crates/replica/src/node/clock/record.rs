@@ -1,4 +1,7 @@
-//! What a replica remembers about the time across a restart of its whole region.
+//! What a replica remembers about the time across a restart.
+//!
+//! Without a reboot, the record and the uptime give the reference exactly. The rest of this module is
+//! for a reboot of the whole region.
 //!
 //! The record of a replica that was down may be outdated, so voters without a reference exchange
 //! theirs, and the leader uses the newest of a majority. A contradiction returns as an expired sample,
@@ -27,6 +30,8 @@ const STORE_INTERVAL_MS: u64 = 1000;
 const MAX_DRIFT_MS: u64 = 250;
 /// A record of confirmed clocks is stored again at this interval while the height changes.
 const REFRESH_INTERVAL_MS: u64 = 10_000;
+const WITNESSED_FLAG: u64 = 1;
+const REFERENCE_FLAG: u64 = 2;
 
 /// Three clocks at one instant.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,6 +47,9 @@ pub(super) struct TimeRecord {
     witnessed_ms: u64,
     /// The executed height, which orders the records of different replicas.
     height: u64,
+    /// If `time` is a reference, the boot of the machine that `uptime_ms` counts from, or else 0.
+    #[serde(skip)]
+    boot_id: u32,
 }
 
 impl TimeRecord {
@@ -61,26 +69,30 @@ impl TimeRecord {
         (self.is_contradiction() && !is_set_back).then(|| self.time.advance(elapsed_ms))
     }
 
-    /// Returns the record and the boot id. That shares a field with `is_witnessed`.
-    fn load(disk: &dyn Disk) -> Option<(Self, u32)> {
+    /// `boot_id` shares a field with two flags. Release 0.3 also stored it for other times than a reference.
+    fn load(disk: &dyn Disk) -> Option<Self> {
         let bytes = load_hint(disk, FILE_NAME)?;
         let fields: [[u8; 8]; 7] = bytes.as_chunks().0.try_into().ok()?;
         let [earliest_ms, latest_ms, median_ms, uptime_ms, flag, witnessed_ms, height] =
             fields.map(u64::from_le_bytes);
         let time = Reading { earliest_ms, latest_ms };
-        let (is_witnessed, boot_id) = (flag & 1 != 0, (flag >> 32) as u32);
-        Some((Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height }, boot_id))
+        let is_witnessed = flag & WITNESSED_FLAG != 0;
+        let boot_id = if flag & REFERENCE_FLAG != 0 { (flag >> 32) as u32 } else { 0 };
+        Some(Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id })
     }
 
-    fn store(&self, disk: &dyn Disk, boot_id: u32) -> io::Result<()> {
-        let Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height } = *self;
+    fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        let Self { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id } =
+            *self;
         let Reading { earliest_ms, latest_ms } = time;
         let fields = [
             earliest_ms,
             latest_ms,
             median_ms,
             uptime_ms,
-            u64::from(boot_id) << 32 | u64::from(is_witnessed),
+            u64::from(boot_id) << 32
+                | if boot_id != 0 { REFERENCE_FLAG } else { 0 }
+                | if is_witnessed { WITNESSED_FLAG } else { 0 },
             witnessed_ms,
             height,
         ];
@@ -92,12 +104,18 @@ impl RegionClock {
     /// Reads the record of the previous process, if there is one. `has_marker` is whether the rejoin
     /// marker has survived, without which the machine counts as rebooted.
     pub fn load_record(&mut self, disk: &dyn Disk, ports: &impl Ports, has_marker: bool) {
-        if let Some((record, boot_id)) = TimeRecord::load(disk) {
-            self.is_prediction_exact = has_marker
-                && boot_id != 0
-                && boot_id == ports.get_boot_id()
-                && record.time.is_precise();
-            self.restore_record(record, ports.get_uptime_ms(), ports.now());
+        let Some(record) = TimeRecord::load(disk) else { return };
+        let (uptime_ms, now) = (ports.get_uptime_ms(), ports.now());
+        self.restore_record(record, uptime_ms, now);
+        if has_marker
+            && record.boot_id != 0
+            && record.boot_id == ports.get_boot_id()
+            && record.time.is_precise()
+            && let Some(downtime_ms) = uptime_ms.checked_sub(record.uptime_ms)
+        {
+            let reference = Sample::new(record.time.advance(downtime_ms), 0, 0, now.monotonic_ms());
+            (self.reference, self.is_witnessed) = (Some(reference), record.is_witnessed);
+            self.loaded_record = None;
         }
     }
 
@@ -155,8 +173,7 @@ impl RegionClock {
             .max(newest.map_or(0, |it| it.time.earliest_ms));
         let later = Reading { earliest_ms: passed_ms, latest_ms: TimeBounds::UNKNOWN.latest_ms };
         let contradiction = (newest.and_then(|it| it.advance_contradiction(median)))
-            .or(later.is_ahead_of(median).then_some(later))
-            .or_else(|| self.find_exact_prediction(now).filter(|it| median.is_ahead_of(*it)));
+            .or(later.is_ahead_of(median).then_some(later));
         if let Some(time) = contradiction {
             let sample = Sample::new(time, EXPIRED_AGE_MS, 0, now.monotonic_ms());
             self.regions.entry(RESTORED_SAMPLE_KEY).or_insert(sample);
@@ -185,23 +202,16 @@ impl RegionClock {
         has_agreement(&readings, self.get_majority()).then_some(median.earliest_ms)
     }
 
-    /// Returns the time by the uptime of this machine, if it has not rebooted and a majority predicts
-    /// that time. A region with no other one to ask would accept later clocks after 60 s in any case.
-    fn find_exact_prediction(&self, now: Now) -> Option<Reading> {
-        let own = self.read_prediction(self.replica, now)?;
-        let agreed = Reading::from_exact(self.find_agreed_prediction_ms(now)?);
-        (self.is_prediction_exact && self.peer_count > 0 && own.is_near(agreed)).then_some(own)
-    }
-
     /// Returns `None` while the clocks disagree, or nothing confirms or contradicts them.
     pub(super) fn create_record(
         &self,
-        uptime_ms: u64,
+        (boot_id, uptime_ms): (u32, u64),
         height: u64,
         now: Now,
     ) -> Option<TimeRecord> {
-        let median = self.read_agreed_median(now)?;
-        let time = self.read_reference(now).or_else(|| {
+        let (median, reference) = (self.read_agreed_median(now)?, self.read_reference(now));
+        let boot_id = if reference.is_some() { boot_id } else { 0 };
+        let time = reference.or_else(|| {
             let regions = self.read_last_regions(now).into_iter().filter(|it| !it.is_near(median));
             let farthest = regions.max_by_key(|it| it.measure_skew_ms(median).unsigned_abs());
             farthest.filter(|_| self.is_contradicted(now))
@@ -213,7 +223,7 @@ impl RegionClock {
             if is_witnessed { time.earliest_ms } else { self.read_witnessed_ms(now) };
         // A replica that is replaying its log has not reached the height of its last record yet.
         let height = height.max(self.newest_record.map_or(0, |it| it.height));
-        Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height })
+        Some(TimeRecord { time, median_ms, uptime_ms, is_witnessed, witnessed_ms, height, boot_id })
     }
 }
 
@@ -234,7 +244,10 @@ impl TimeRecordWriter {
         self.next_poll_ms = now.monotonic_ms() + POLL_INTERVAL_MS;
         let height = context.history.get_height();
         let mut clock = context.clock.lock();
-        let Some(record) = clock.create_record(uptime_ms, height, now) else { return };
+        let Some(record) = clock.create_record((ports.get_boot_id(), uptime_ms), height, now)
+        else {
+            return;
+        };
         clock.set_newest_record(record, now);
         drop(clock);
         let predicted_ms = (self.stored)
@@ -248,7 +261,7 @@ impl TimeRecordWriter {
         {
             self.next_poll_ms = now.monotonic_ms() + STORE_INTERVAL_MS;
             // A write that lacks space or a file descriptor is repeated.
-            self.stored = record.store(disk, ports.get_boot_id()).is_ok().then_some(record);
+            self.stored = record.store(disk).is_ok().then_some(record);
         }
     }
 }

@@ -44,7 +44,7 @@ impl RegionSampler {
                 clock.handle_region_reply(from, reply, now);
                 None
             }
-            ClockMessage::ReferenceReply(_) | ClockMessage::RecordReply(_) => None,
+            _ => None,
         }
     }
 }

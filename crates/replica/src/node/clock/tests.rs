@@ -46,7 +46,7 @@ fn send_reply(clock: &mut RegionClock, replica: u8, requested_at_ms: u64, now: N
 /// Samples replicas 0 and up, whose clocks have `offsets_ms`, over an instant network.
 fn sample_voters(clock: &mut RegionClock, elapsed_ms: u64, offsets_ms: &[i64]) {
     let (voters, peer_count) = (clock.voters.clone(), clock.peer_count);
-    clock.start_round(voters, false, peer_count, create_now(elapsed_ms, offsets_ms[0]));
+    clock.start_round(voters, peer_count, create_now(elapsed_ms, offsets_ms[0]));
     for (replica, &offset_ms) in (1..).zip(&offsets_ms[1..]) {
         send_reply(clock, replica, elapsed_ms, create_now(elapsed_ms, offset_ms), 0);
     }
@@ -255,19 +255,14 @@ fn other_voters_replace_a_missing_reference_and_that_of_a_suspended_machine() {
 }
 
 #[test]
-fn among_version_1_voters_time_advances_and_ignores_a_short_step() {
-    let mut clock = create_clock(3);
-    for (elapsed_ms, offset_ms, expected_ms) in [
-        (1000, 0, 0),
-        (2000, HOUR_MS, 0),
-        (4000, 0, 0),
-        (70_000, HOUR_MS, 0),
-        (129_000, HOUR_MS, 0),
-        (130_000, HOUR_MS, HOUR_MS),
-    ] {
-        clock.start_round(vec![0, 1, 2], true, 0, create_now(elapsed_ms, offset_ms));
+fn estimate_without_a_majority_ignores_a_step_of_the_own_clock() {
+    let mut clock = create_confirmed_clock(3);
+    for (elapsed_ms, offset_ms) in
+        [(10_000, 0), (11_000, HOUR_MS), (13_000, 0), (200_000, -HOUR_MS)]
+    {
+        sample_voters(&mut clock, elapsed_ms, &[offset_ms]);
         let actual = measure_error(&clock, elapsed_ms, offset_ms);
-        assert_eq!(actual, (TimeSource::Minority, expected_ms), "at {elapsed_ms} ms");
+        assert_eq!(actual, (TimeSource::None, 0), "at {elapsed_ms} ms");
     }
 }
 
@@ -369,7 +364,7 @@ fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_relayed() {
 
 #[test]
 fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_recorded() {
-    let record = create_confirmed_clock(3).create_record(200, 1, create_now(200, 0)).unwrap();
+    let record = create_confirmed_clock(3).create_record((0, 200), 1, create_now(200, 0)).unwrap();
     let mut restarted = create_clock(3);
     restarted.restore_record(record, 200, create_now(200, 0));
     sample_voters(&mut restarted, 120_000, &[0; 3]);
@@ -383,7 +378,7 @@ fn one_wrong_region_does_not_end_a_witnessed_reference_that_was_recorded() {
 fn measure_bounds_beside_wrong_region(offset_ms: i64) -> Option<[i64; 2]> {
     let (mut clock, mut elapsed_ms) = (create_confirmed_clock(3), 200);
     for is_sampled_first in [false, true] {
-        let record = clock.create_record(elapsed_ms, 1, create_now(elapsed_ms, 0)).unwrap();
+        let record = clock.create_record((0, elapsed_ms), 1, create_now(elapsed_ms, 0)).unwrap();
         elapsed_ms += 60_000;
         clock = create_clock(3);
         clock.restore_record(record, 0, create_now(elapsed_ms, 0));
@@ -406,7 +401,7 @@ fn region_behind_a_witnessed_time_contradicts_no_clocks_after_a_reboot() {
     assert_eq!(measure_bounds_beside_wrong_region(HOUR_MS), Some([0, HOUR_MS + 100]));
 }
 
-/// A known issue. The region sees the same as after a shorter downtime with its own clocks ahead.
+/// Outside the fault model. The region sees the same as after a shorter downtime with its own clocks ahead.
 #[test]
 #[should_panic(expected = "transfers are booked early")]
 fn region_behind_by_less_than_the_downtime_moves_no_booking_time() {
@@ -436,8 +431,8 @@ fn contradiction_expires_once_no_peer_can_answer() {
     }
 }
 
-/// A known issue. The only sampled region has the true time, and this region's wall and monotonic
-/// clocks both gain 300 ms a second.
+/// Outside the fault model. The only sampled region has the true time, and this region's wall and
+/// monotonic clocks both gain 300 ms a second.
 #[test]
 #[should_panic(expected = "the wrong time is confirmed")]
 fn drift_that_the_monotonic_clocks_share_is_not_confirmed() {
@@ -494,10 +489,10 @@ fn suspended_voter_sets_no_time_back_beside_one_other() {
     }
 }
 
-/// A known issue. The region sees the same as after a forward step of its wall clocks.
+/// Outside the fault model. The region sees the same as after a forward step of its wall clocks.
 #[test]
 #[should_panic(expected = "transfers are booked early")]
-fn suspension_of_a_cut_off_region_moves_no_booking_time() {
+fn hypervisor_pause_of_a_cut_off_region_moves_no_booking_time() {
     let mut clock = create_confirmed_clock(3);
     sample_voters(&mut clock, 500, &[SUSPENSION_MS; 3]);
     let (_, offset_ms) = measure_error(&clock, 500, SUSPENSION_MS);
@@ -517,7 +512,7 @@ fn successive_wrong_regions_are_no_majority() {
 
 /// Returns a clock that has rebooted 60 s after a witnessed time, and ignores a region that is behind.
 fn create_clock_beside_refuted_region() -> RegionClock {
-    let record = create_confirmed_clock(3).create_record(200, 1, create_now(200, 0)).unwrap();
+    let record = create_confirmed_clock(3).create_record((0, 200), 1, create_now(200, 0)).unwrap();
     let mut clock = create_clock(3);
     clock.restore_record(record, 0, create_now(60_000, 0));
     sample_voters(&mut clock, 60_000, &[0; 3]);
@@ -541,7 +536,7 @@ fn newer_record_without_a_witness_keeps_the_witnessed_time() {
     let now = create_now(61_000, 0);
     sample_voters(&mut other, 61_000, &[0; 3]);
     other.accept_clocks(now);
-    clock.merge_record(other.create_record(0, 2, now).unwrap(), now);
+    clock.merge_record(other.create_record((0, 0), 2, now).unwrap(), now);
     sample_voters(&mut clock, 61_000, &[0; 3]);
     assert_eq!(measure_bounds(&clock, 61_000), None);
 }
@@ -611,7 +606,7 @@ fn exchange_samples(clocks: &mut [RegionClock], elapsed_ms: u64, offsets_ms: &[i
     let get_now = |index: usize| create_now(elapsed_ms, offsets_ms[index]);
     for index in 0..clocks.len() {
         let voters = clocks[index].voters.clone();
-        clocks[index].start_round(voters, false, 2, get_now(index));
+        clocks[index].start_round(voters, 2, get_now(index));
         for other in (0..clocks.len()).filter(|&it| it != index) {
             let reply = clocks[other].create_replica_reply(elapsed_ms, get_now(other));
             let reply = clocks[other].add_reference(reply, get_now(other));
@@ -701,4 +696,50 @@ fn paused_time_is_bounded_by_the_latest_reference() {
 #[test]
 fn voter_whose_clocks_both_stopped_settles_no_expired_deadline() {
     assert!(measure_latest_time_after_freeze(1000) >= 0, "expired deadlines settle");
+}
+
+#[test]
+fn late_reply_to_an_old_request_revives_no_round_from_before_a_pause() {
+    let [mut frozen, other] = [(); 2].map(|()| create_confirmed_clock(3));
+    sample_voters(&mut frozen, 1000, &[0]);
+    relay_reference(&mut frozen, 1, &other, create_now(1000, 0));
+    // Voter 2 answers that request only after the pause, and then the next one.
+    relay_reference(&mut frozen, 2, &other, create_now(31_000, 0));
+    sample_voters(&mut frozen, 1010, &[0]);
+    relay_reference(&mut frozen, 2, &other, create_now(31_010, 0));
+    let latest_ms = measure_bounds(&frozen, 1010).map_or(0, |it| it[1]);
+    assert!(latest_ms >= 30_000, "expired deadlines settle");
+}
+
+#[test]
+fn slow_voter_beside_a_wrong_one_does_not_pause_the_time() {
+    let [mut clock, other] = [(); 2].map(|()| create_confirmed_clock(3));
+    sample_voters(&mut clock, 1000, &[0]);
+    relay_reference(&mut clock, 1, &other, create_now(1000, 0));
+    sample_voters(&mut clock, 2000, &[0]);
+    relay_reference(&mut clock, 2, &other, create_now(2000, HOUR_MS));
+    assert_eq!(measure_error(&clock, 2000, 0), (TimeSource::Majority, 0));
+}
+
+#[test]
+fn one_right_reference_outweighs_those_of_a_paused_minority() {
+    let [mut healthy, frozen] = [(); 2].map(|()| create_confirmed_clock(7));
+    sample_voters(&mut healthy, 100_000, &[0]);
+    // Three voters are down. The wall clocks of the other three were set after their pause.
+    (1..4).for_each(|it| relay_reference(&mut healthy, it, &frozen, create_now(70_000, 30_000)));
+    assert_eq!(measure_error(&healthy, 100_000, 0), (TimeSource::Majority, 0));
+    assert_eq!(measure_bounds(&healthy, 100_000), None);
+}
+
+#[test]
+fn voter_that_missed_a_correction_confirms_no_clocks_that_are_ahead() {
+    let ([mut clock, other], mut outdated) =
+        ([(); 2].map(|()| create_confirmed_clock(3)), create_clock(3));
+    sample_voters(&mut outdated, 0, &[HOUR_MS; 3]);
+    outdated.accept_clocks(create_now(0, HOUR_MS));
+    let now = create_now(200_000, HOUR_MS);
+    sample_voters(&mut clock, 200_000, &[HOUR_MS]);
+    relay_reference(&mut clock, 1, &outdated, now);
+    relay_reference(&mut clock, 2, &other, now);
+    assert_eq!(measure_error(&clock, 200_000, HOUR_MS).1, 0);
 }

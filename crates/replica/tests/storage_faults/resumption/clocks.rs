@@ -186,12 +186,124 @@ fn leader_whose_clocks_both_stopped_settles_no_expired_transfer() {
         assert_eq!(submit_transfer(&mut region, Some(STEP_MS)).unwrap().0, Status::Settled);
         region.machines[leader].ports.clock_offset_ms.set(30_000);
         region.run_for(3000);
-        // Without the follower's reference, the correction is a step that no region confirms.
-        if is_follower_restarted {
-            assert_undecided(&mut region, -5000);
-        } else {
-            assert_deadlines_decided(&mut region);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn paused_leader_whose_clock_was_ahead_settles_no_expired_transfer() {
+    for lead_ms in [10_000, 30_000, STEP_MS] {
+        let mut region = create_region();
+        let leader = region.wait_for_leader();
+        region.machines[leader].ports.clock_offset_ms.set(lead_ms);
+        region.run_for(6500);
+        region.kill((leader + 1) % 3);
+        region.freeze_during(leader, |region| region.run_for(30_000));
+        match lead_ms {
+            // The pause has made the wall clock right.
+            30_000 => assert_eq!(submit_transfer(&mut region, Some(-5000)).unwrap().0, EXPIRED),
+            _ => assert_undecided(&mut region, -5000),
         }
+        region.machines[leader].ports.clock_offset_ms.set(30_000);
+        region.run_for(3000);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+#[test]
+fn paused_leader_beside_a_rebooted_follower_settles_no_expired_transfer() {
+    let mut region = create_region();
+    let leader = region.wait_for_leader();
+    let follower = (leader + 2) % 3;
+    region.kill((leader + 1) % 3);
+    region.freeze_during(leader, |region| {
+        region.kill(follower);
+        remove_files(&region.machines[follower].disk, "region-time");
+        region.start(follower);
+        region.run_for(30_000);
+    });
+    region.run_for(7000);
+    assert_undecided(&mut region, -5000);
+}
+
+/// Asserts that a new transfer is booked at the time at which it was sent.
+#[track_caller]
+fn assert_booked_on_time(region: &mut Region) {
+    let (sent_ms, (_, position)) =
+        (get_true_time_ms(region), submit_transfer(region, None).unwrap());
+    let log = read_log(&region.machines[find_leader(region).unwrap()].disk);
+    let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
+    assert!(
+        time_ms.abs_diff(sent_ms) <= CLOCK_TOLERANCE_MS,
+        "sent at {sent_ms}, booked at {time_ms}"
+    );
+}
+
+#[test]
+fn followers_that_restart_beside_a_paused_minority_move_no_booking_time() {
+    for (voter_count, has_record) in [(3, true), (3, false), (7, true), (7, false)] {
+        let mut region = Region::create(voter_count, 4);
+        region.run_for(5000);
+        let leader = region.wait_for_leader();
+        let followers = Vec::from_iter(region.list_indexes().filter(|&it| it != leader));
+        let (paused, restarted) = followers.split_at(followers.len() / 2);
+        freeze_all_during(&mut region, paused, &|region| region.run_for(30_000));
+        // The restarted followers hear first from the paused ones, whose wall clocks are set.
+        region.machines[leader].is_isolated = true;
+        paused.iter().for_each(|&it| region.machines[it].ports.clock_offset_ms.set(30_000));
+        for &index in restarted {
+            region.kill(index);
+            if !has_record {
+                remove_files(&region.machines[index].disk, "region-time");
+            }
+            region.start(index);
+        }
+        region.run_for(150);
+        region.machines[leader].is_isolated = false;
+        region.run_for(3000);
+        assert_booked_on_time(&mut region);
+        assert_deadlines_decided(&mut region);
+    }
+}
+
+fn freeze_all_during(region: &mut Region, indexes: &[usize], work: &dyn Fn(&mut Region)) {
+    match indexes {
+        [] => work(region),
+        [index, rest @ ..] => region.freeze_during(*index, |it| freeze_all_during(it, rest, work)),
+    }
+}
+
+#[test]
+fn follower_that_reaches_only_its_leader_has_the_time_after_a_pause() {
+    let mut region = Region::create(5, 4);
+    let leader = region.wait_for_leader();
+    let follower = (leader + 1) % 5;
+    for other in region.list_indexes().filter(|&it| it != leader && it != follower) {
+        region.machines[other].unreachable_peers.push(follower);
+        region.machines[follower].unreachable_peers.push(other);
+    }
+    for pause_ms in [0, 30_000] {
+        region.run_for(10_000);
+        region.freeze_during(follower, |region| region.run_for(pause_ms));
+        let service = region.get_service(follower);
+        region.run_to_completion(service.check_clock()).unwrap();
+        let clock = region.get_status(follower).clock;
+        assert_eq!(clock.bounds, None, "{clock:?}");
+        assert!(clock.unix_ms.abs_diff(get_true_time_ms(&region)) <= 100, "{clock:?}");
+    }
+}
+
+#[test]
+fn restart_with_clocks_set_back_delays_only_the_deadlines_between_the_two_times() {
+    let mut region = create_region();
+    for offset_ms in [-2000, -STEP_MS] {
+        region.kill_all();
+        set_clock_offsets(&region, offset_ms);
+        region.run_for(5000);
+        region.start_all();
+        region.run_for(3000);
+        assert_eq!(submit_transfer(&mut region, Some(2000)).unwrap().0, Status::Settled);
+        assert_undecided(&mut region, -500);
     }
 }
 
@@ -481,14 +593,7 @@ fn clocks_ahead_of_the_time_that_the_uptimes_predict_decide_no_deadline() {
         region.start_all();
         region.run_for(RESUMPTION_MS);
         assert_undecided(&mut region, STEP_MS / 2);
-        let (sent_ms, (_, position)) =
-            (get_true_time_ms(&region), submit_transfer(&mut region, None).unwrap());
-        let log = read_log(&region.machines[find_leader(&region).unwrap()].disk);
-        let time_ms = decode_block(&log[position.height as usize - 1]).unwrap().time_ms;
-        assert!(
-            time_ms.abs_diff(sent_ms) <= CLOCK_TOLERANCE_MS,
-            "sent at {sent_ms}, booked at {time_ms}"
-        );
+        assert_booked_on_time(&mut region);
         region.kill_all();
     }
     set_clock_offsets(&region, 0);
@@ -578,7 +683,7 @@ fn region_whose_channels_are_stopped_confirms_a_correction_of_its_clocks() {
     assert_deadlines_decided(&mut region);
 }
 
-/// A known issue. The region sees the same as after a shorter downtime with correct clocks.
+/// Outside the fault model. The region sees the same as after a shorter downtime with correct clocks.
 #[test]
 #[should_panic(expected = "an expired transfer settled")]
 fn clocks_behind_by_less_than_the_downtime_decide_no_deadline() {
