@@ -67,7 +67,7 @@ export function createNotice(tone, title, ...children) {
 }
 
 /**
- * @param {string[]} textColumns The headers of the first columns.
+ * @param {Content[]} textColumns The headers of the first columns.
  * @param {string[]} numberColumns The headers of the others, which are aligned to the right.
  * @param {Content[][]} rows
  */

@@ -26,16 +26,28 @@ export function createLookupResult(result) {
   const isAbsent = matches.length === 0 && searched_regions.length > 0;
   return [
     ...(isAbsent ? [createNotice("neutral", "Not found", describeAbsence(result))] : []),
+    ...(matches.length > 1 ? [createSharedIdNotice(result)] : []),
     ...errors.map((error) => createNotice("warning", "Not searched", error)),
     ...matches.map(({ transfer, proof }) =>
       createElement(
         "div",
-        "columns",
+        "columns match",
         createTransferFields(transfer),
         createElement("div", "", ...createVerdict(transfer, proof)),
       ),
     ),
   ];
+}
+
+/** @param {LookupResult} result */
+function createSharedIdNotice({ matches }) {
+  const accounts = matches.map(({ transfer }) => transfer.debit_account).join(", ");
+  return createNotice(
+    "warning",
+    `${matches.length} transfers share this id`,
+    "An id is unique only within one bank and source region, so each is a separate transfer.",
+    ` Their debit accounts are ${accounts}.`,
+  );
 }
 
 /** @param {LookupResult} result */

@@ -21,7 +21,7 @@ pub(crate) const REFUSAL_PREFIX: &str = "Forbidden (HTTP 403): ";
 pub struct Monitor {
     /// By region, each replica's URL and its pinned client.
     pub(crate) replicas: BTreeMap<String, Vec<(String, Client)>>,
-    observer: Observer,
+    pub(crate) observer: Observer,
 }
 
 impl Monitor {
@@ -66,7 +66,7 @@ async fn query_region(
     replicas.iter().map(|(url, _)| url.clone()).zip(replies).collect()
 }
 
-async fn query_replica(region: &str, client: Client) -> Result<Status, String> {
+pub(crate) async fn query_replica(region: &str, client: Client) -> Result<Status, String> {
     match client.get_status(region).await {
         Ok(status) if status.region.as_str() == region => Ok(status),
         Ok(status) => Err(format!("the URL leads to region {}; expected {region}", status.region)),
