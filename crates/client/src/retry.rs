@@ -4,6 +4,9 @@
 //! So each replica gets an equal share of the call's timeout, after which the request is *hedged*:
 //! it also goes to the next replica, and the first final reply counts. A minority thus costs less
 //! than half of any timeout, and a request that is only slow still finishes.
+//!
+//! An attempt that the timeout interrupts has an unknown outcome. So a write that a whole majority
+//! has failed without effect starts none whose refusal would come too late.
 
 use std::time::Duration;
 
@@ -26,6 +29,8 @@ use crate::{
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// The most by which a refusal is expected to take longer than the previous one.
+const MAX_REFUSAL_MARGIN: Duration = Duration::from_secs(1);
 /// A longer timeout could overflow an `Instant`.
 const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -189,6 +194,9 @@ struct Progress<'a> {
     exemption_count: usize,
     /// Whether a finished attempt may have been applied.
     may_have_applied: bool,
+    failure_count: usize,
+    /// How long the latest attempt took that a replica refused as unavailable.
+    refusal_duration: Option<Duration>,
     last_cause: Option<String>,
     /// Once it is set, no attempt starts.
     final_error: Option<Error>,
@@ -210,6 +218,8 @@ impl<'a> Progress<'a> {
             suspension_time: None,
             exemption_count: 0,
             may_have_applied: false,
+            failure_count: 0,
+            refusal_duration: None,
             last_cause: None,
             final_error: None,
         }
@@ -231,7 +241,21 @@ impl<'a> Progress<'a> {
     fn get_next_attempt_time(&self) -> Option<Instant> {
         let max_count = if self.policy.retries_enabled { self.get_majority_count() } else { 1 };
         let pending_count = self.count_pending_attempts();
-        (self.final_error.is_none() && pending_count < max_count).then_some(self.next_attempt_time)
+        let is_too_late = (self.get_last_attempt_time())
+            .is_some_and(|time| time < self.next_attempt_time.max(Instant::now()));
+        (self.final_error.is_none() && pending_count < max_count && !is_too_late)
+            .then_some(self.next_attempt_time)
+    }
+
+    /// Returns the time after which another attempt would put a write's definite refusal at risk.
+    fn get_last_attempt_time(&self) -> Option<Instant> {
+        let is_refused = self.call.is_write
+            && !self.may_have_applied
+            && self.failure_count >= self.get_majority_count();
+        let duration = self.refusal_duration.filter(|_| is_refused)?;
+        let margin = (self.policy.timeout / 10).min(MAX_REFUSAL_MARGIN);
+        Some(self.start_time + self.policy.timeout.saturating_sub(duration + margin))
+            .filter(|_| self.suspension_time.is_none())
     }
 
     fn count_pending_attempts(&self) -> usize {
@@ -367,6 +391,10 @@ impl<'a> Progress<'a> {
                 }
                 self.region.report_failure(attempt.index);
                 self.may_have_applied |= may_have_applied;
+                self.failure_count += 1;
+                if has_reply {
+                    self.refusal_duration = Some(now - attempt.start_time);
+                }
                 let cause = format!("{}: {cause}", self.region.replicas[attempt.index].url);
                 if !retries_enabled {
                     return Err(Error::Unavailable(cause));

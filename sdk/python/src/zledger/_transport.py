@@ -30,6 +30,8 @@ SLOW_FAILURE_SECONDS = 1.0
 # A linearizable read for every role. A replica without a majority refuses it after 3 s.
 PROBE_PATH = "/v1/member-sets"
 PROBE_TIMEOUT_SECONDS = 4.0
+# The most by which a refusal is expected to take longer than the previous one.
+MAX_REFUSAL_MARGIN_SECONDS = 1.0
 NO_EFFECT_CODES = ("unavailable", "request_timeout")
 
 
@@ -95,10 +97,12 @@ class _Attempts:
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
         self._is_sent = False
         self._may_have_applied = False
+        self._failure_count = 0
+        self._refusal_seconds: float | None = None
         self._last_failure = "no attempt was made"
 
     def run_until_final(self) -> bytes:
-        while self._get_remaining_seconds() > 0:
+        while self._get_remaining_seconds() > self._get_reserved_seconds():
             self._attempt_time = time.monotonic()
             result = self._run_attempt(self._region.preferred_index)
             if isinstance(result, bytes):
@@ -106,6 +110,18 @@ class _Attempts:
             time.sleep(max(0, min(result, self._get_remaining_seconds())))
         cause = f"timed out after {self._timeout} s; last failure: {self._last_failure}"
         raise self._select_error(UnavailableError(cause))
+
+    def _get_reserved_seconds(self) -> float:
+        """Return the time before the timeout in which no attempt starts.
+
+        An attempt that the timeout interrupts has an unknown outcome. So a write that a whole
+        majority has failed without effect starts none whose refusal would come too late.
+        """
+        is_definite = self._call.is_write and not self._may_have_applied
+        has_majority_failed = self._failure_count > len(self._region.urls) // 2
+        if self._refusal_seconds is None or not (is_definite and has_majority_failed):
+            return 0
+        return self._refusal_seconds + min(self._timeout / 10, MAX_REFUSAL_MARGIN_SECONDS)
 
     def _run_attempt(self, index: int) -> bytes | float:
         """Return the reply's body, or the seconds to wait before the next attempt."""
@@ -130,6 +146,7 @@ class _Attempts:
 
     def _handle_problem(self, index: int, problem: Problem, retry_after: str) -> float:
         if problem.code in NO_EFFECT_CODES:
+            self._refusal_seconds = time.monotonic() - self._attempt_time
             return self._record_failure(index, str(problem), may_have_applied=False)
         if problem.status == HTTPStatus.TOO_MANY_REQUESTS:
             seconds = int(retry_after) if retry_after.isdecimal() else DEFAULT_RETRY_AFTER_SECONDS
@@ -149,6 +166,7 @@ class _Attempts:
         """Back off in proportion to the time spent, so that retries add little to an outage."""
         self._region.report_failure(index)
         self._may_have_applied |= may_have_applied
+        self._failure_count += 1
         self._last_failure = f"{self._region.urls[index]}: {cause}"
         if time.monotonic() - self._attempt_time >= SLOW_FAILURE_SECONDS:
             self._probe_other_replicas(index)
