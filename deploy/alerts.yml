@@ -94,6 +94,36 @@ groups:
             {{ $labels.region }} is still at protocol version {{ $value }}
           runbook: docs/runbook.md#zledgerupgradeincomplete
 
+      - alert: ZledgerWritesFailing
+        expr: >-
+          sum by (region) (rate(zledger_writes_failed_total[2m])) / sum by (region) (rate(zledger_writes_total[2m])) > 0.05
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} fail
+          runbook: docs/runbook.md#zledgerwritesfailing
+
+      - alert: ZledgerWritesSlow
+        expr: >-
+          (sum by (region) (rate(zledger_writes_slow_total[2m])) >= 1) / sum by (region) (rate(zledger_writes_total[2m])) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} take over 250 ms
+          runbook: docs/runbook.md#zledgerwritesslow
+
+      - alert: ZledgerSyncSlow
+        expr: >-
+          zledger_log_sync_time_seconds > 0.25
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} needs {{ $value | humanizeDuration }} to sync its log
+          runbook: docs/runbook.md#zledgersyncslow
+
       - alert: ZledgerLinkAutonomous
         expr: >-
           max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) replica:zledger_reporting:bool)

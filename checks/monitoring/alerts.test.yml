@@ -364,3 +364,21 @@ tests:
         eval_time: 4m
         exp_samples:
           - { labels: "{}", value: 4 }
+
+  - name: the failed writes of one election do not page, and lasting ones do
+    interval: 15s
+    input_series:
+      - { series: 'zledger_writes_total{region="sg",replica="0"}', values: 0+1500x80 }
+      - { series: 'zledger_writes_failed_total{region="sg",replica="0"}', values: 0x9 300x30 300+1500x39 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="ZledgerWritesFailing",alertstate="firing"}[1h])
+        eval_time: 11m
+        exp_samples: []
+    alert_rule_test:
+      - alertname: ZledgerWritesFailing
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { region: sg, severity: page }
+            exp_annotations:
+              summary: 100% of the writes in sg fail
+              runbook: docs/runbook.md#zledgerwritesfailing

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{Genesis, RegionId};
+use zledger_types::{Genesis, Principal, RegionId};
 
 use crate::readable::get_region_name;
 use crate::remote::Remote;
@@ -25,6 +25,8 @@ pub(crate) struct Alarms {
 pub struct Cluster {
     pub(crate) genesis: Arc<Genesis>,
     client: Client,
+    /// False for a bank's credential. A region's refusal must not decide what is verified.
+    pub(crate) can_read_heads: bool,
     /// Each replica, by region and index.
     pub(crate) replicas: Vec<Vec<Remote>>,
 }
@@ -45,7 +47,9 @@ impl Cluster {
             (0..urls.len()).map(pin_replica).collect::<Result<_>>()
         };
         let replicas = genesis.region_ids().map(list_replicas).collect::<Result<_>>()?;
-        Ok(Self { genesis, client, replicas })
+        let principal = zledger_config::read_client_identity(&config.certificate)?.principal;
+        let can_read_heads = !matches!(principal, Principal::Bank(_));
+        Ok(Self { genesis, client, can_read_heads, replicas })
     }
 
     /// The trust root.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::{join, join_all};
 use serde::Serialize;
 use zledger_types::encoding::Format;
-use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
+use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId, TreeHead};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
@@ -33,6 +33,9 @@ pub struct WatchReport {
     pub checkpoint: u64,
     /// The root of the global tree at that checkpoint.
     pub root: Hash,
+    /// Whether the credential is a bank's, which gets no heads. The checkpoints' contents are then
+    /// not verified, and `root` is one that each region that answered has signed or extended.
+    pub are_heads_withheld: bool,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
     /// The faults. If there is one, no new checkpoint was pinned.
@@ -65,8 +68,8 @@ pub async fn watch_once(
 ) -> WatchReport {
     let genesis = cluster.genesis();
     let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let (findings, alarms) = Default::default();
-    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms };
+    let (findings, alarms, common_tree) = Default::default();
+    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms, common_tree };
     round.run(other_watchers).await;
     if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
@@ -80,11 +83,13 @@ pub async fn watch_once(
         let height = state.get_height(region.index());
         (get_region_name(genesis, region).to_owned(), RegionReport { height, ..report })
     });
-    let tree = state.checkpoints.tree.head();
+    let tree = round.common_tree.filter(|_| round.findings.is_empty());
+    let tree = tree.unwrap_or(state.checkpoints.tree.head());
     WatchReport {
         ledger: genesis.id(),
         checkpoint: tree.size,
         root: tree.root,
+        are_heads_withheld: !cluster.can_read_heads,
         regions: regions.collect(),
         findings: round.findings,
     }
@@ -98,6 +103,8 @@ struct Round<'a> {
     findings: Vec<Finding>,
     /// The faults that the replicas report.
     alarms: Vec<Finding>,
+    /// Without access to the heads, the smallest tree of checkpoints that a region has signed.
+    common_tree: Option<TreeHead>,
 }
 
 impl<'a> Round<'a> {
@@ -142,6 +149,10 @@ impl<'a> Round<'a> {
         }
         let mut sources = Vec::from_iter(observations);
         sources.sort_by_key(|it| it.statement.statement.checkpoints.size);
+        if !self.cluster.can_read_heads {
+            self.common_tree = sources.first().map(|it| it.statement.statement.checkpoints);
+            sources.clear();
+        }
         let (pinned, mut head_faults) = (self.next.checkpoints.clone(), HeadFaults::new());
         while let Some(source) = sources.pop() {
             let region = source.remote.region;

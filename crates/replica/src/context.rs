@@ -19,6 +19,7 @@ use crate::limiter::Limiter;
 use crate::node::clock::RegionClock;
 use crate::node::{HeadVerdict, Leadership};
 use crate::peer_versions::PeerVersions;
+use crate::sync_monitor::SyncMonitor;
 use crate::{Health, Settings};
 
 /// The replica's identity, its history, and the figures that actors publish for status reports.
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     pub executed_time_ms: AtomicU64,
     /// The monotonic time at which the last seal was executed.
     pub sealed_at_ms: AtomicU64,
+    pub log_syncs: SyncMonitor,
     /// What the other regions say about the heads of a leadership.
     pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
     /// Whether writes wait for that verdict.

@@ -48,6 +48,7 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
+mod sync_monitor;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
 pub use calls::{Address, Call, CallHost, CallInput, CallResult};

@@ -17,6 +17,7 @@ use crate::limiter::Limiter;
 use crate::node::clock::RegionClock;
 use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
+use crate::sync_monitor::SyncMonitor;
 use crate::{
     CallHost, Executor, GatewayHost, Health, LogHost, Maintenance, MirrorHost, Node, Ports,
     Preallocation, Service, Settings,
@@ -85,6 +86,7 @@ impl<P: Ports> Replica<P> {
             clock: Mutex::new(clock),
             executed_time_ms: ledger.time_ms().into(),
             sealed_at_ms: 0.into(),
+            log_syncs: SyncMonitor::default(),
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
@@ -135,7 +137,7 @@ impl<P: Ports> Replica<P> {
         });
         Ok(Self {
             node: Node::new(context.clone(), consensus, incarnation),
-            log: LogHost::new(writer, health.clone()),
+            log: LogHost::new(writer, context.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayHost::new(context.clone(), incarnation),

@@ -146,6 +146,10 @@ pub struct ReplicaStatus {
     pub clock: crate::ClockStatus,
     /// The banks' usage of their limits.
     pub limits: crate::LimitStatus,
+    /// The syncs of the log.
+    pub log_syncs: crate::SyncStatus,
+    /// The writes of the replica's own clients.
+    pub writes: crate::WriteStatus,
 }
 
 /// What a replica's process knows about its certificates and sockets.

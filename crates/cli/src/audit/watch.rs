@@ -92,6 +92,9 @@ fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()>
         )?;
     }
     writeln!(output)?;
+    if report.are_heads_withheld {
+        writeln!(output, "not checked: the heads in the checkpoints, which a bank may not read")?;
+    }
     for (name, region) in &report.regions {
         match (&region.unavailable, &region.unchecked_replicas[..]) {
             (Some(cause), _) => writeln!(output, "not checked: {cause}")?,

@@ -181,7 +181,7 @@ fn routes_name_the_parameter_that_is_out_of_range() {
         ("checkpoints?first=0&last=1", "first"),
         ("checkpoints?first=2&last=1", "first"),
     ];
-    let client = servers.create_client();
+    let client = servers.create_client_as("auditor");
     for (route, field) in cases {
         let path = format!("/v1/audit/{route}");
         let reply = client.send_raw_request("sg", zledger_client::Method::GET, &path, "");

@@ -100,6 +100,8 @@ impl Backend for ChainBackend {
             clock: Default::default(),
             storage: StorageStatus::default(),
             limits: Default::default(),
+            log_syncs: Default::default(),
+            writes: Default::default(),
         }
     }
 
@@ -412,7 +414,11 @@ impl Servers {
     }
 
     pub fn create_client(&self) -> Client {
-        Client::new(&ClientConfig::from_cluster_file(&self.file, "bank-1").unwrap()).unwrap()
+        self.create_client_as("bank-1")
+    }
+
+    pub fn create_client_as(&self, credential: &str) -> Client {
+        Client::new(&ClientConfig::from_cluster_file(&self.file, credential).unwrap()).unwrap()
     }
 
     /// Makes all replicas of each chain's region serve it faithfully.

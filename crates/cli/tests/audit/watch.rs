@@ -130,6 +130,23 @@ fn make_first_replica_hang(servers: &Servers) -> TcpListener {
 }
 
 #[test]
+fn bank_watches_the_signed_trees_without_any_head() {
+    let servers = Servers::start(execute_rounds(6));
+    let report = run_watch(&servers, "--credential bank-1").expect_success();
+    assert_eq!(report["are_heads_withheld"], true);
+    assert_eq!(report["regions"]["sg"]["certified_height"], Value::Null);
+
+    servers.serve_chains(&execute_forked_rounds(create_genesis(1), 6));
+    let run = run_watch(&servers, "--credential bank-1");
+    assert!(run.status == 3 && run.stderr.contains("fork in region sg"), "{run:?}");
+
+    servers.serve_chains(&execute_rounds(6));
+    let full_report = run_watch(&servers, "").expect_success();
+    assert_eq!(full_report["are_heads_withheld"], false);
+    assert_eq!((&report["checkpoint"], &report["root"]), (&json!(6), &full_report["root"]));
+}
+
+#[test]
 fn round_completes_if_the_first_replica_hangs() {
     let servers = start_and_pin(2);
     let _listener = make_first_replica_hang(&servers);
@@ -321,7 +338,7 @@ fn alarm_convicts_the_accused_only_with_valid_evidence() {
         let evidence = vec![get_head(execute_rounds(6)), other_head];
         let alarm = Alarm { region: SG, kind: AlarmKind::Fork, evidence, proof: None };
         servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm)];
-        let client = servers.create_client().pin_replica("fra", 1).unwrap();
+        let client = servers.create_client_as("auditor").pin_replica("fra", 1).unwrap();
         let status = servers.runtime.block_on(client.get_status("fra")).unwrap();
         write_json(&servers.get_path("alarm"), &status.alarms[0]).unwrap();
     };
@@ -332,6 +349,8 @@ fn alarm_convicts_the_accused_only_with_valid_evidence() {
     raise_alarm(get_head(execute_forked_rounds(create_genesis(1), 6)));
     expect_alarm_finding(&servers, "sg", "fork", "cannot be on one chain");
     servers.verify_evidence("alarm").expect_findings(&["sg"], "fork", "");
+    // The heads of the evidence have the sums of other banks' transfers.
+    run_watch(&servers, "--credential bank-1").expect_unattributed(1, "alarm", "may read");
 
     let alarm = fs::read_to_string(servers.get_path("alarm")).unwrap();
     fs::write(servers.get_path("alarm"), alarm.replace("\"fork\"", "\"rollback\"")).unwrap();

@@ -31,6 +31,7 @@ pub fn list_examples() -> Vec<Example> {
         "inside every threshold",
         &[
             ("/va/1/head_age_ms", json!(10_000)),
+            ("/va/1/log_syncs/time_us", json!(250_000)),
             ("/sg/*/links/va/buffered_count", json!(250_000)),
             ("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.00"})),
             ("/sg/*/links/va/oldest_held_age_ms", json!(3_600_000)),
@@ -56,6 +57,28 @@ pub fn list_examples() -> Vec<Example> {
     add(&[lost, down], "0 of 3 replicas are ready", &hung_disks);
     add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
     add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
+
+    // One replica gets 200 writes in 10 s, and `count` of them are counted in the two `paths` too.
+    let with_writes = |paths: [&'static str; 2], count: i64| {
+        [
+            ("/sg/0/writes/recent/count", json!(200)),
+            ("/sg/0/writes/total/count", change(0, 1200)),
+            (paths[0], json!(count)),
+            (paths[1], change(0, 6 * count)),
+        ]
+    };
+    let failed = ["/sg/0/writes/recent/failed_count", "/sg/0/writes/total/failed_count"];
+    add(&["ZledgerWritesFailing"], "In sg, 11 of 200 writes failed", &with_writes(failed, 11));
+    add(&[], "few writes fail", &with_writes(failed, 9));
+    let slow = ["/sg/0/writes/recent/slow_count", "/sg/0/writes/total/slow_count"];
+    add(&["ZledgerWritesSlow"], "In sg, 21 of 200 writes took", &with_writes(slow, 21));
+    add(&[], "a small part of the writes is slow", &with_writes(slow, 19));
+    let few_writes =
+        [("/sg/0/writes/recent/count", json!(9)), ("/sg/0/writes/total/count", change(0, 54))];
+    add(&[], "few writes, all slow", &[&with_writes(slow, 9)[..], &few_writes].concat());
+    let slow_sync = [("/va/1/log_syncs/time_us", json!(400_000))];
+    add(&["ZledgerSyncSlow"], "1 of va needs 0.40 s to sync", &slow_sync);
+    add(&[], "release 0.3.0", &[("/va/1/log_syncs", Value::Null), ("/va/1/writes", Value::Null)]);
 
     let memory = json!({"total_bytes": GIB, "available_bytes": GIB / 8, "is_low": true});
     add(&["ZledgerMemoryLow"], "1 of va has 128 MiB of memory left", &[("/va/1/memory", memory)]);

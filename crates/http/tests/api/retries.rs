@@ -179,3 +179,14 @@ async fn first_hedge_connects_to_a_majority() {
         }
     }
 }
+
+#[tokio::test]
+async fn write_that_a_majority_refused_starts_no_attempt_that_its_timeout_would_interrupt() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1").with_timeout(Duration::from_secs(10));
+    cluster.lock_state("sg").failures.extend(vec![ServiceError::Unavailable("cause".into()); 9]);
+    // Without the rule, the fourth attempt starts before the timeout and ends after it.
+    cluster.lock_state("sg").submission_delay = Duration::from_millis(2500);
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error}");
+}

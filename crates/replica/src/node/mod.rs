@@ -87,6 +87,8 @@ pub struct Node {
     unexecuted_bytes: u64,
     next_tick_us: u64,
     next_expiry_us: u64,
+    /// Since when this replica has known no leader.
+    leaderless_since_us: Option<u64>,
     clock: ClockState,
     disk: DiskState,
     handover: HandoverState,
@@ -112,6 +114,7 @@ impl Node {
             unexecuted_bytes: 0,
             next_tick_us: 0,
             next_expiry_us: 0,
+            leaderless_since_us: None,
             clock: ClockState::default(),
             disk: DiskState::default(),
             handover: HandoverState::default(),
@@ -168,8 +171,24 @@ impl Node {
         }
         if now.monotonic_us >= self.next_expiry_us {
             self.next_expiry_us = now.monotonic_us + EXPIRY_INTERVAL_US;
-            self.submissions.fail_expired(now.monotonic_us);
-            self.reads.drop_expired(now.monotonic_us);
+            let cutoff_us = self.compute_expiry_cutoff_us(now.monotonic_us);
+            self.submissions.fail_expired(cutoff_us);
+            self.reads.drop_expired(cutoff_us);
+        }
+    }
+
+    /// Returns the latest deadline that counts as expired. After a whole request timeout without a
+    /// leader, all do: a client that stopped waiting could not tell that its write was never sent.
+    fn compute_expiry_cutoff_us(&mut self, now_us: u64) -> u64 {
+        if self.consensus.get_status().leader.is_some() {
+            self.leaderless_since_us = None;
+            return now_us;
+        }
+        let duration_us = now_us - *self.leaderless_since_us.get_or_insert(now_us);
+        if duration_us >= self.context.settings.get_request_timeout_us() {
+            u64::MAX
+        } else {
+            now_us
         }
     }
 
@@ -216,6 +235,7 @@ impl Node {
             ports.store_marker(&StoredMarker(marker).encode())?;
         }
         if let Some(batch) = output.write {
+            self.context.log_syncs.record_request(batch.number, ports.now().monotonic_us);
             ports.send(batch);
         }
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);

@@ -16,6 +16,10 @@ const MAX_READY_LAG: u64 = 1000;
 /// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
 /// while its disk hangs, or while a majority's do.
 const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
+/// A replica executes what the others have committed, so it stays current while its own log hangs.
+/// Seals make it sync every second, also in an idle region. A majority that is slower than this
+/// exceeds the limit above anyway, so slow disks take no region out of service that could commit.
+const MAX_READY_SYNC_TIME_US: u64 = 1000 * MAX_READY_EXECUTION_AGE_MS;
 
 impl<P: Ports> Service<P> {
     /// Returns the index of the region's leader.
@@ -64,6 +68,8 @@ impl<P: Ports> Service<P> {
             protocol_version: view.administration.protocol_version,
             storage: context.health.get_status(now.monotonic_ms()),
             limits: context.limiter.get_status(now),
+            log_syncs: context.log_syncs.get_status(now.monotonic_us),
+            writes: self.write_monitor.get_status(now.monotonic_us),
             links: self.list_links(&view, clock.unix_ms),
             clock,
             alarms: alarms.collect(),
@@ -134,6 +140,7 @@ impl<P: Ports> Service<P> {
             let rejoin = consensus.rejoin_wait.map(|wait| format!("its rejoin ({wait}), and "));
             return Some(rejoin.unwrap_or_default() + &reason);
         }
+        let sync_time_us = self.context.log_syncs.get_sync_time_us(self.ports.now().monotonic_us);
         let membership_wait = self.get_membership_wait().map(str::to_owned);
         match (consensus.rejoin_wait, consensus.leader) {
             // Nobody contacts a replica that is no member, so every other reason would follow.
@@ -160,6 +167,9 @@ impl<P: Ports> Service<P> {
             _ if self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS => Some(format!(
                 "a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms"
             )),
+            _ if sync_time_us > MAX_READY_SYNC_TIME_US => {
+                Some(format!("its disk; a sync of its log takes {} s", sync_time_us / 1_000_000))
+            }
             _ if self.is_view_stale_for_copies() => Some(format!("the execution of {lag} blocks")),
             _ => self.find_uncopied_origin().map(|origin| {
                 let name = self.context.genesis.get_region_name(origin);

@@ -14,9 +14,19 @@ use zledger_types::{
 };
 
 use super::Service;
+use super::write_monitor::WriteTimer;
 use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
 use crate::node::{Submission, SubmitError};
 use crate::{NodeInput, Ports};
+
+/// What a write has learned about the log's records of its requests.
+#[derive(Default)]
+struct Records {
+    /// Whether a lookup has found the key of one.
+    has_earlier: bool,
+    /// Whether a leader may have proposed one for this write.
+    may_have_new: bool,
+}
 
 impl<P: Ports> Service<P> {
     /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
@@ -38,7 +48,8 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
         precondition: Precondition,
     ) -> Result<Acknowledgement, ServiceError> {
-        let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
+        let timer = WriteTimer::start(self, &requests);
+        let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
@@ -49,7 +60,7 @@ impl<P: Ports> Service<P> {
                     &requests,
                     &precondition,
                     &mut loaded_blocks,
-                    &mut may_be_recorded,
+                    &mut records,
                 )
                 .await?;
             let signer =
@@ -69,7 +80,7 @@ impl<P: Ports> Service<P> {
                 .inspect(|it| self.start_leadership_transfer(&requests, &it.results))
         }
         .await;
-        result.map_err(|error| match error {
+        let result = result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
@@ -77,12 +88,18 @@ impl<P: Ports> Service<P> {
             | ServiceError::Unsupported(cause)
             | ServiceError::PreconditionFailed(cause)
             | ServiceError::Revoked(cause)
-                if may_be_recorded =>
+                if records.may_have_new =>
             {
                 ServiceError::UnknownOutcome(cause)
             }
+            // The sender must not conclude that the payment is unpaid.
+            ServiceError::Unavailable(cause) if records.has_earlier => {
+                ServiceError::UnknownOutcome(format!("an earlier request has this id, and {cause}"))
+            }
             error => error,
-        })
+        });
+        timer.finish(result.as_ref().err());
+        result
     }
 
     /// Returns, for each request, the executed position of the first request with its key, and
@@ -94,7 +111,7 @@ impl<P: Ports> Service<P> {
         requests: &[Request],
         precondition: &Precondition,
         loaded_blocks: &mut Vec<LoadedBlock>,
-        may_be_recorded: &mut bool,
+        records: &mut Records,
     ) -> Result<(Vec<Position>, bool), ServiceError> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
@@ -110,8 +127,9 @@ impl<P: Ports> Service<P> {
             let Some((known, mut submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
+            records.has_earlier |= known.iter().any(Option::is_some);
             // The records of an earlier attempt would fail the precondition.
-            if !(*may_be_recorded && submission.requests.is_empty()) {
+            if !(records.may_have_new && submission.requests.is_empty()) {
                 self.apply_precondition(bank, precondition, &mut submission)?;
             }
             self.check_versions(&submission.requests).await?;
@@ -140,7 +158,7 @@ impl<P: Ports> Service<P> {
                     let (reply, receiver) = oneshot::channel();
                     self.ports.send(NodeInput::Submit { submission, deadline_us, reply });
                     let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
-                    *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
+                    records.may_have_new |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
                     result
                 };
             match result {

@@ -6,6 +6,7 @@ mod foreign_files;
 mod limits;
 mod log_pages;
 mod members;
+mod monitoring;
 mod old_blocks;
 mod other_cluster;
 mod preconditions;

@@ -29,6 +29,8 @@ pub struct RegionState {
     pub submissions: Vec<u8>,
     /// The results of the next submissions. `UnknownOutcome` is returned after recording.
     pub failures: VecDeque<ServiceError>,
+    /// How long each submission takes.
+    pub submission_delay: std::time::Duration,
     /// While this is set, its bank's submissions wait.
     pub blocked_bank: watch::Sender<Option<BankId>>,
     /// If set, every proof is of this transfer instead of the requested one.
@@ -159,6 +161,8 @@ impl Backend for MemoryBackend {
             pacer_rate: Some(9000),
             storage: Default::default(),
             limits: Default::default(),
+            log_syncs: Default::default(),
+            writes: Default::default(),
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
             protocol_version: zledger_types::ProtocolVersion::LATEST,
@@ -205,6 +209,10 @@ impl Backend for MemoryBackend {
         let mut blocked_bank = self.lock_state().blocked_bank.subscribe();
         if let Some(key) = requests[0].get_key() {
             blocked_bank.wait_for(|bank| *bank != Some(key.bank)).await.unwrap();
+        }
+        let delay = self.lock_state().submission_delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         self.record_requests(requests)
     }
