@@ -80,6 +80,9 @@ impl Format for RoutedMessage {
         match self {
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
+            Self::Clock(ClockMessage::TimeRequest(_) | ClockMessage::TimeReply(_)) => {
+                ProtocolVersion::V4
+            }
             Self::Clock(_) => ProtocolVersion::V2,
         }
     }
