@@ -1,5 +1,7 @@
 //! Election timeouts, fast failover, and the counting of votes.
 
+mod ballot;
+
 use std::ops::Range;
 
 use raft::StateRole;
@@ -7,6 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use self::ballot::Ballot;
 use super::fork::ReportedCommits;
 use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
@@ -31,10 +34,9 @@ pub(super) struct Election {
     random: Xoshiro256PlusPlus,
     timeout_ticks: usize,
     failover: Option<Failover>,
-    /// The role and term of the campaign that `grants` belongs to.
-    campaign: (StateRole, u64),
-    /// Grants that raft-rs has not seen. It would win on any majority.
+    /// The grants of the current pre-vote, which raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
+    ballot: Option<Ballot>,
     pub restore: RestoreEvidence,
     pub reported_commits: ReportedCommits,
     /// Whether the next election may rest on an attestation of this member's disk, or of a voter's.
@@ -61,8 +63,8 @@ impl Election {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             timeout_ticks: config.election_ticks as usize,
             failover: None,
-            campaign: (StateRole::Follower, 0),
             grants: Default::default(),
+            ballot: None,
             restore: RestoreEvidence::default(),
             reported_commits: ReportedCommits::default(),
             is_attested: false,
@@ -102,8 +104,11 @@ impl Election {
 impl<L: LogSource> Consensus<L> {
     /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
     pub(super) fn tick_election(&mut self) {
-        // A candidate's timeout starts once its vote is durable and its requests are sent.
-        if self.raft.state == StateRole::Candidate && !self.is_term_durable() {
+        // The timeouts start once this member's vote is durable.
+        if self.tick_ballot() || (self.is_only_voter() && self.is_candidate()) {
+            self.raft.election_elapsed = 0;
+            self.election.tick_failover();
+            self.election.postpone_failover();
             return;
         }
         if self.raft.election_elapsed == 0 {
@@ -193,7 +198,11 @@ impl<L: LogSource> Consensus<L> {
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
-        if has_voted && kind != VoteKind::PreVote {
+        let is_ignored = match kind {
+            VoteKind::PreVote => self.is_pre_vote_premature(sender.term),
+            VoteKind::Vote | VoteKind::Transfer => has_voted,
+        };
+        if is_ignored {
             return;
         }
         let mut message = sender.create_message(match kind {
@@ -213,24 +222,22 @@ impl<L: LogSource> Consensus<L> {
         is_pre_vote: bool,
         is_granted: bool,
     ) {
-        let (msg_type, role, term) = if is_pre_vote {
-            (MessageType::MsgRequestPreVoteResponse, StateRole::PreCandidate, self.raft.term + 1)
+        let (msg_type, term) = if is_pre_vote {
+            (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1)
         } else {
-            (MessageType::MsgRequestVoteResponse, StateRole::Candidate, self.raft.term)
+            (MessageType::MsgRequestVoteResponse, self.raft.term)
         };
         if !is_granted {
             self.step_raft(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
             return;
         }
-        // Vote requests wait for the log to be durable, so an earlier grant is malformed.
-        let is_solicited =
-            is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        if is_solicited
-            && (self.raft.state, sender.term) == (role, term)
-            && !self.lacks_commit_of(sender.member)
-            && !self.is_given_up()
-        {
-            self.record_grant(sender, msg_type);
+        if sender.term != term || self.lacks_commit_of(sender.member) || self.is_given_up() {
+            return;
+        }
+        if !is_pre_vote {
+            self.record_vote(sender);
+        } else if self.raft.state == StateRole::PreCandidate {
+            self.record_pre_vote(sender);
         }
     }
 
@@ -242,31 +249,12 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Records a grant for the current campaign, and advances the campaign once it has a quorum.
-    fn record_grant(&mut self, voter: Sender, msg_type: MessageType) {
-        if self.restart_unmarked_election() {
-            return;
-        }
-        let election = &mut self.election;
-        let campaign = (self.raft.state, self.raft.term);
-        if std::mem::replace(&mut election.campaign, campaign) != campaign {
-            election.grants = Default::default();
-        }
-        election.grants.retain(|grant| grant.member != voter.member);
-        election.grants.push(voter);
-        let grants = &self.election.grants;
-        if self.raft.state == StateRole::PreCandidate {
-            if let Some(quorum) = self.evaluate_pre_vote(grants) {
-                self.start_vote(quorum);
-            }
-            return;
-        }
-        let get_trust =
-            |member| Some(self.get_counted_trust(member, self.find_grant(grants, member)?));
-        if self.count_missing(get_trust) == 0 {
-            for voter in std::mem::take(&mut self.election.grants) {
-                self.step_raft(voter.create_message(msg_type));
-            }
+    /// Records a grant of the current pre-vote, and starts the vote once it has a quorum.
+    fn record_pre_vote(&mut self, voter: Sender) {
+        self.election.grants.retain(|grant| grant.member != voter.member);
+        self.election.grants.push(voter);
+        if let Some(quorum) = self.evaluate_pre_vote(&self.election.grants) {
+            self.start_vote(quorum);
         }
     }
 

@@ -81,6 +81,11 @@ impl<L: LogSource> Consensus<L> {
         peers.chain(self.leadership.as_ref().map(|_| self.config.member)).collect()
     }
 
+    /// On the leader, returns each follower with the index up to which its log is known to be durable.
+    pub fn list_acknowledged_indexes(&self) -> impl Iterator<Item = (u8, u64)> {
+        self.list_peers().map(|peer| (peer, self.get_progress(peer).matched))
+    }
+
     /// Returns the followers without which the leader still has a majority of proven voters with
     /// the longest durable logs. An unproven follower is never listed, and during a change of the
     /// configuration, none is.

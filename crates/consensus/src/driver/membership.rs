@@ -74,6 +74,7 @@ impl<L: LogSource> Consensus<L> {
             *raft.mut_prs() = tracker;
             raft.post_conf_change();
         });
+        self.withdraw_candidacy();
         if matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate) {
             self.step_down();
         }

@@ -19,6 +19,7 @@ impl<L: LogSource> Consensus<L> {
             self.rejoin.mark_proven();
         }
         self.finish_unopposed_election();
+        self.finish_election();
     }
 
     /// Returns a batch if there are new entries, a new term or vote, a completed rejoin or a newly

@@ -139,9 +139,10 @@ impl<L: LogSource> Consensus<L> {
     /// pre-vote. Returns whether it did.
     pub(super) fn restart_unmarked_election(&mut self) -> bool {
         let must_restart = self.election.is_attested
-            && matches!(self.raft.state, StateRole::Candidate | StateRole::Leader)
+            && (self.is_candidate() || self.raft.state == StateRole::Leader)
             && self.electorate.term != self.raft.term;
         if must_restart {
+            self.withdraw_candidacy();
             self.step_down();
             self.start_campaign();
         }

@@ -3,6 +3,7 @@
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -63,6 +64,8 @@ pub struct Member {
     pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
+    /// The range of the extra steps that a sync takes. It covers the batches issued before its start.
+    pub sync_steps: Option<RangeInclusive<u64>>,
     /// Whether the group has given up the member's entries, so that the checker must not see them.
     pub is_unchecked: bool,
 }
@@ -76,6 +79,7 @@ impl Member {
             recorded_voters: None,
             process: None,
             is_sync_stalled: false,
+            sync_steps: None,
             is_unchecked: false,
         }
     }
@@ -89,6 +93,8 @@ pub struct Process {
     incarnation: u64,
     next_read_id: u64,
     unsynced: VecDeque<WriteBatch>,
+    /// The step at which the sync in progress ends, and the number of batches that it covers.
+    sync: Option<(u64, usize)>,
 }
 
 #[derive(Clone)]
@@ -370,16 +376,28 @@ impl Cluster {
             incarnation,
             next_read_id: 0,
             unsynced: VecDeque::new(),
+            sync: None,
         }
     }
 
     /// Makes writes durable. A slow sync completes only a prefix of them, often none.
     fn sync_disk(&mut self, member: u8) {
-        let Member { disk, process, is_sync_stalled, .. } = &mut self.members[usize::from(member)];
+        let Member { disk, process, is_sync_stalled, sync_steps, .. } =
+            &mut self.members[usize::from(member)];
         let Some(process) = process.as_mut().filter(|_| !*is_sync_stalled) else { return };
-        while !self.random.random_bool(self.faults.slow_sync)
+        let mut batch_count = usize::MAX;
+        if let Some(steps) = sync_steps {
+            if process.sync.is_none() && !process.unsynced.is_empty() {
+                let end_step = self.step_count + self.random.random_range(steps.clone());
+                process.sync = Some((end_step, process.unsynced.len()));
+            }
+            batch_count = process.sync.take_if(|it| it.0 <= self.step_count).map_or(0, |it| it.1);
+        }
+        while batch_count > 0
+            && !self.random.random_bool(self.faults.slow_sync)
             && let Some(batch) = process.unsynced.pop_front()
         {
+            batch_count -= 1;
             let number = batch.number;
             disk.0.borrow_mut().write(batch);
             process.consensus.handle_persisted(number);

@@ -12,4 +12,5 @@ mod reads;
 mod rejoin;
 mod replication;
 mod restore;
+mod slow_disks;
 mod voter_wait;
