@@ -14,6 +14,7 @@
 mod catch_up;
 mod divergence;
 mod log;
+mod stale_head;
 mod tick;
 mod time;
 mod unanimity;
@@ -32,6 +33,7 @@ use zledger_types::{
 use self::catch_up::CatchUpPacer;
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
+use self::stale_head::StaleHeadDetector;
 use self::tick::compute_tick_ms;
 use self::time::compute_checkpoint_time;
 use self::unanimity::UnanimityGate;
@@ -45,8 +47,6 @@ use crate::routing::Router;
 const HEARTBEAT_TICKS: u32 = 5;
 const ELECTION_TICKS: u32 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
-/// A leader hands over if its own head stays the same for this long. A region seals every second.
-const MAX_HEAD_AGE_MS: u64 = 5000;
 /// A leader that cannot commit stops proposing at this many entries.
 const MAX_UNCOMMITTED_COUNT: u64 = 4;
 /// About 25 entries of three regions, whose certificates take about 15 ms to verify.
@@ -96,8 +96,7 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     catch_up: CatchUpPacer,
     next_tick_ms: u64,
     next_proposal_ms: u64,
-    /// The height of this region's head, and the time since which the region has led with it.
-    leader_head: (u64, u64),
+    stale_head: StaleHeadDetector,
 }
 
 impl<S: GatewayStore> GlobalMember<S> {
@@ -149,7 +148,7 @@ impl<S: GatewayStore> GlobalMember<S> {
             catch_up: CatchUpPacer::default(),
             next_tick_ms: 0,
             next_proposal_ms: 0,
-            leader_head: (u64::MAX, 0),
+            stale_head: StaleHeadDetector::default(),
         })
     }
 
@@ -201,7 +200,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         if let Some(base) = self.pending_base {
             return self.fill_log(base, outputs);
         }
-        self.hand_over_if_stale(now, cut);
+        self.hand_over_if_stale(now, cut, heads);
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -354,19 +353,18 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
-    /// The leader's cut advances only with its own head. A region that certifies none, as during a
-    /// change of its members, would therefore repeat the old heads of all regions. Successors are
-    /// tried in cyclic order, because several regions may be in that position.
-    fn hand_over_if_stale(&mut self, now: Now, cut: &Cut) {
-        let (height, now_ms) = (cut.get_height(self.region), now.monotonic_ms());
-        if !self.consensus.get_status().is_leader || height != self.leader_head.0 {
-            self.leader_head = (height, now_ms);
-        } else if now_ms - self.leader_head.1 >= MAX_HEAD_AGE_MS {
-            let region_count = self.reachability.len() as u8;
-            for successor in (1..region_count).map(|offset| (self.region.0 + offset) % region_count)
-            {
-                self.consensus.transfer_leadership_to([successor].into_iter().collect());
-            }
+    fn hand_over_if_stale(&mut self, now: Now, cut: &Cut, heads: &HeadReceiver) {
+        if !self.consensus.get_status().is_leader {
+            self.stale_head = StaleHeadDetector::default();
+            return;
+        }
+        let regions = (0..self.reachability.len() as u8).map(RegionId);
+        let heights: Vec<_> =
+            regions.map(|it| cut.get_height(it).max(heads.get_highest_height(it))).collect();
+        for successor in
+            self.stale_head.list_successors(self.region.0, &heights, now.monotonic_ms())
+        {
+            self.consensus.transfer_leadership_to([successor].into_iter().collect());
         }
     }
 
@@ -429,6 +427,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         let output = self.consensus.poll_output()?;
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
+            // Its reply would be dropped, and a rolled-back region would write before its alarm.
+            if !router.has_verified_path(RegionId(member)) {
+                continue;
+            }
             let status = self.consensus.get_status();
             let committed =
                 message.get_entries().iter().filter(|it| it.index <= status.commit_index);

@@ -119,6 +119,11 @@ impl HeadReceiver {
             && !self.alarms.is_stopped(region)
     }
 
+    /// Returns 0 for this region.
+    pub fn get_highest_height(&self, region: RegionId) -> u64 {
+        self.origins[region.index()].chain.get_highest().map_or(0, |it| it.head.height())
+    }
+
     pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
         let Origin { epoch, chain, .. } = &self.origins[region.index()];
         let latest = chain.get_latest();

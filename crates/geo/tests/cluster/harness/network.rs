@@ -32,6 +32,9 @@ type Delivery = (usize, usize, NetworkEvent);
 
 pub struct Network {
     pub faults: Faults,
+    /// While present, a delayed message also delays the later ones, as on one stream. It holds the
+    /// last arrival time by sender and recipient.
+    pub ordered_arrivals_ms: Option<BTreeMap<(usize, usize), u64>>,
     /// The rate of each direction of each link. Messages wait in an unbounded queue, and probes
     /// bypass it.
     pub bytes_per_ms: u64,
@@ -70,6 +73,7 @@ impl Network {
         let create_link = || Link { rtt_ms, is_up: true, has_session: false, settled_at_ms: 0 };
         Self {
             faults: Faults::default(),
+            ordered_arrivals_ms: None,
             bytes_per_ms: u64::MAX,
             retransmission_delay_ms: 0,
             drained_at_us: BTreeMap::new(),
@@ -138,7 +142,12 @@ impl Network {
         for _ in 0..=u8::from(random.random_bool(self.faults.duplicate_probability)) {
             let is_delayed = random.random_bool(self.faults.delay_probability);
             let delay_ms = rtt_ms / 2 + if is_delayed { random.random_range(0..1000) } else { 0 };
-            self.schedule(time_ms + delay_ms, (to, from, NetworkEvent::Message(bytes.clone())));
+            let mut arrival_ms = time_ms + delay_ms;
+            if let Some(arrivals_ms) = &mut self.ordered_arrivals_ms {
+                arrival_ms = arrival_ms.max(arrivals_ms.get(&path).copied().unwrap_or(0));
+                arrivals_ms.insert(path, arrival_ms);
+            }
+            self.schedule(arrival_ms, (to, from, NetworkEvent::Message(bytes.clone())));
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Region {
     pub retired_peer: Option<RegionId>,
     /// Without the keys that its chain lists, the region certifies no head.
     pub has_keys: bool,
+    /// Blocks commit only at multiples of this, as on slow disks.
+    pub commit_interval_ms: u64,
     history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
@@ -91,6 +93,7 @@ impl Region {
             head_edit: |_| {},
             retired_peer: None,
             has_keys: true,
+            commit_interval_ms: 1,
             deposed: None,
             sealed_at_ms: 0,
             has_open_parcels: true,
@@ -155,6 +158,9 @@ impl Region {
 
     /// Commits what is pending, and seals when it is time.
     pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
+        if !now.monotonic_ms().is_multiple_of(self.commit_interval_ms) {
+            return None;
+        }
         let is_included = |command: &mut Command| {
             !self.is_replay_paused || matches!(command, Command::Control(_))
         };
