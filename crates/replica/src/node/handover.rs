@@ -4,7 +4,9 @@
 //! that has been better for some time, so a fault that all replicas share moves nothing.
 
 mod fitness;
+mod follower_latency;
 mod slow_disk;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -16,7 +18,9 @@ use zledger_types::LATEST_HEIGHT;
 use self::fitness::Impairment;
 pub(crate) use self::fitness::Resource;
 pub use self::fitness::{Fitness, Reachability};
-use self::slow_disk::SlowDiskDetector;
+use self::follower_latency::FollowerLatency;
+use self::slow_disk::{SlowDiskDetector, is_much_slower};
+use self::starvation::{StarvationMeter, StarvationReport};
 use super::{Node, NodeMessage, TICK_US};
 use crate::{CallInput, GatewayInput, MirrorInput, PeerMessage, Ports, WanCommand};
 
@@ -30,6 +34,9 @@ const BACKGROUND_STALL_TIMEOUT_US: u64 = 10_000_000;
 /// A leader also counts as stalled if it needs longer than this to execute the blocks that it
 /// inherited.
 const MAX_LEADER_REPLAY_US: u64 = 2_000_000;
+/// An actor's step may wait for this many syncs. So for each follower, those timeouts grow by this
+/// multiple of its own latency.
+const MAX_SYNCS_PER_STEP: u64 = 16;
 /// The time between two handovers of one replica doubles from the first value to the second.
 const MIN_BACKOFF_US: u64 = 1_000_000;
 const MAX_BACKOFF_US: u64 = 64_000_000;
@@ -41,7 +48,7 @@ impl Impairment {
     fn get_delay_us(self) -> u64 {
         match self {
             // Their detection includes a delay.
-            Self::Stalled | Self::SlowDisk => 0,
+            Self::Stalled | Self::SlowDisk | Self::Starved => 0,
             Self::DiskSpace | Self::Memory | Self::SigningKey => 2_000_000,
             // It outlasts the result of a probe from before an outage.
             Self::UnreachableRegion => 10_000_000,
@@ -53,6 +60,7 @@ impl Impairment {
 #[derive(Default)]
 struct Follower {
     fitness: Fitness,
+    starvation: Option<StarvationReport>,
     /// The leader's impairment in comparison with it, and the time at which that began.
     advantage: Option<(Impairment, u64)>,
 }
@@ -83,11 +91,16 @@ impl Ping {
 #[derive(Default)]
 pub(super) struct HandoverState {
     own: Fitness,
-    /// The term and the leader that `followers` and `term_start_us` belong to.
+    /// The term and the leader that `followers`, `latencies` and `replay_start_us` belong to.
     epoch: (u64, Option<u8>),
-    term_start_us: u64,
+    /// Since when committed blocks have waited without a break.
+    replay_start_us: u64,
     followers: BTreeMap<u8, Follower>,
+    latencies: BTreeMap<u8, FollowerLatency>,
     detector: SlowDiskDetector,
+    starvation: StarvationMeter,
+    /// By how much a stalled leader has exceeded its timeout.
+    stall_excess_us: u64,
     /// The executed height, and the time since which a committed block has waited at it.
     execution: (u64, u64),
     /// Of the gateway, the mirror and the calls.
@@ -107,22 +120,68 @@ impl HandoverState {
         if height != self.execution.0 || height >= status.commit_index {
             self.execution = (height, now_us);
         }
+        if height >= status.commit_index {
+            self.replay_start_us = now_us;
+        }
         if !status.is_leader {
             return gateway_us.is_some()
                 || background_us >= STALL_TIMEOUT_US
                 || height.min(status.durable_index) < self.reported_commit_index;
         }
         let is_replaying = height + 1 < status.term_start_index;
-        gateway_us.unwrap_or(0).max(now_us - self.execution.1) >= STALL_TIMEOUT_US
-            || background_us >= BACKGROUND_STALL_TIMEOUT_US
-            || (is_replaying && now_us - self.term_start_us >= MAX_LEADER_REPLAY_US)
+        let replay_us = if is_replaying { now_us - self.replay_start_us } else { 0 };
+        let foreground_us = gateway_us.unwrap_or(0).max(now_us - self.execution.1);
+        let excess_us = (foreground_us.checked_sub(STALL_TIMEOUT_US))
+            .max(background_us.checked_sub(BACKGROUND_STALL_TIMEOUT_US))
+            .max(replay_us.checked_sub(MAX_LEADER_REPLAY_US));
+        self.stall_excess_us = excess_us.unwrap_or(0);
+        excess_us.is_some()
+    }
+
+    fn get_latency_us(&self, replica: u8) -> u64 {
+        self.latencies.get(&replica).map_or(0, FollowerLatency::get_latency_us)
+    }
+
+    /// Returns whether `replica` acknowledges much later than the fastest follower.
+    fn is_lagging(&self, replica: u8) -> bool {
+        let fastest_us = self.latencies.values().map(FollowerLatency::get_latency_us).min();
+        is_much_slower(self.get_latency_us(replica), fastest_us.unwrap_or(0))
+    }
+
+    /// Returns whether most of the followers that report have enough CPU time. On a machine that
+    /// starves all of them, one may have by chance.
+    fn is_starved_alone(&self, now_us: u64) -> bool {
+        let reports = self.followers.values().filter_map(|follower| follower.starvation);
+        let reports = reports.filter(|report| report.is_current(now_us));
+        let healthy = reports.clone().filter(|report| report.is_healthy_beside(&self.starvation));
+        2 * healthy.count() > reports.count()
+    }
+
+    /// Returns the reported fitness of `replica`, with each of the leader's impairments that it may share.
+    fn assess_follower(&self, replica: u8, follower: &Follower, now_us: u64) -> Fitness {
+        let (own, latency_us) = (&self.own, self.get_latency_us(replica));
+        let mut fitness = follower.fitness.clone();
+        fitness.is_stalled |=
+            own.is_stalled && self.stall_excess_us < MAX_SYNCS_PER_STEP * latency_us;
+        fitness.has_slow_disk = own.has_slow_disk && !self.detector.is_slower_than(latency_us);
+        fitness.is_starved = if own.is_starved {
+            !self.is_starved_alone(now_us)
+                || !follower.starvation.is_some_and(|it| it.is_healthy_beside(&self.starvation))
+        } else {
+            follower.starvation.is_some_and(StarvationReport::is_starved)
+        };
+        fitness
     }
 
     /// Returns the followers that the leader should hand over to, each with the reason.
     fn list_successors(&mut self, now_us: u64) -> Vec<(u8, Impairment)> {
         let mut successors = Vec::new();
-        for (&replica, Follower { fitness, advantage }) in &mut self.followers {
-            let impairment = self.own.find_impairment(fitness);
+        let assessed: Vec<_> =
+            self.followers.iter().map(|(&id, it)| self.assess_follower(id, it, now_us)).collect();
+        for ((&replica, Follower { advantage, .. }), fitness) in
+            self.followers.iter_mut().zip(assessed)
+        {
+            let impairment = self.own.find_impairment(&fitness);
             advantage.take_if(|(previous, _)| Some(*previous) != impairment);
             let Some(impairment) = impairment else { continue };
             let (_, start_us) = *advantage.get_or_insert((impairment, now_us));
@@ -158,6 +217,7 @@ impl Node {
             return self.hand_over_before_stop();
         }
         let state = &mut self.handover;
+        state.starvation.record_poll(now_us);
         state.own.has_slow_disk = state.detector.observe(&status, now_us);
         if now_us < state.next_poll_us && state.epoch == (status.term, status.leader) {
             return;
@@ -170,8 +230,9 @@ impl Node {
         }
         state.next_poll_us = now_us + TICK_US;
         if state.epoch != (status.term, status.leader) {
-            (state.epoch, state.term_start_us) = ((status.term, status.leader), now_us);
+            (state.epoch, state.replay_start_us) = ((status.term, status.leader), now_us);
             state.followers.clear();
+            state.latencies.clear();
             // The new leader must know this replica's key before it checks a member command.
             if let Some(leader) = status.leader.filter(|_| !status.is_leader) {
                 ports.send((leader, PeerMessage::Node(NodeMessage::Fitness(state.own.clone()))));
@@ -183,6 +244,10 @@ impl Node {
             self.report_fitness(&status, now_us, ports);
         }
         if status.is_leader {
+            for (replica, index) in self.consensus.list_acknowledged_indexes() {
+                let latency = self.handover.latencies.entry(replica).or_default();
+                latency.observe(status.last_index, index, now_us);
+            }
             self.hand_over_if_impaired(now_us, ports);
         }
     }
@@ -193,6 +258,13 @@ impl Node {
             self.handover.followers.entry(from).or_default().fitness = fitness;
         } else if status.leader == Some(from) {
             self.probe_regions(&fitness, ports);
+        }
+    }
+
+    pub(super) fn handle_starvation(&mut self, from: u8, lost_percent: u8, ports: &impl Ports) {
+        if let Some(follower) = self.handover.followers.get_mut(&from) {
+            let received_at_us = ports.now().monotonic_us;
+            follower.starvation = Some(StarvationReport { lost_percent, received_at_us });
         }
     }
 
@@ -211,6 +283,8 @@ impl Node {
             && context.keys.find_in_set(membership.get_signing_set(LATEST_HEIGHT)).is_none();
         state.own.regions =
             context.genesis.region_ids().map(|region| ports.get_reachability(region)).collect();
+        let lost_percent = state.starvation.finish_interval(now_us);
+        state.own.is_starved = state.starvation.is_starved();
         let fitness = state.own.clone();
         if status.is_leader {
             self.probe_regions(&fitness, ports);
@@ -218,6 +292,9 @@ impl Node {
         for peer in membership.get_current().list_voters().filter(|&it| it != replica) {
             if status.is_leader || status.leader == Some(peer) {
                 self.send_message(peer, NodeMessage::Fitness(fitness.clone()), ports);
+            }
+            if status.leader == Some(peer) {
+                self.send_message(peer, NodeMessage::Starvation(lost_percent), ports);
             }
         }
     }
@@ -246,7 +323,9 @@ impl Node {
     fn hand_over_if_impaired(&mut self, now_us: u64, ports: &impl Ports) {
         let mut successors = self.handover.list_successors(now_us);
         let own_replica = self.context.replica();
-        successors.sort_by_key(|&(replica, cause)| (cause, replica.wrapping_sub(own_replica)));
+        successors.sort_by_key(|&(replica, cause)| {
+            (cause, self.handover.is_lagging(replica), replica.wrapping_sub(own_replica))
+        });
         for (successor, cause) in successors {
             self.consensus.transfer_leadership_to([successor].into_iter().collect());
             if !self.consensus.get_status().is_leader {
@@ -282,6 +361,74 @@ mod tests {
 
     fn create_fitness(regions: [Reachability; 2]) -> Fitness {
         Fitness { regions: regions.into(), ..Fitness::default() }
+    }
+
+    /// Runs a leader and six followers for a minute, and returns the millisecond of the first handover.
+    /// `is_running` takes a replica and a millisecond. The leader is replica 0.
+    fn find_starved_handover_ms(is_running: impl Fn(u8, u64) -> bool) -> Option<u64> {
+        let mut state = HandoverState::default();
+        let mut replicas: [(StarvationMeter, u64); 7] = Default::default();
+        (0..60_000).find(|&now_ms| {
+            let now_us = now_ms * 1000;
+            for (replica, (meter, due_us)) in (0..).zip(&mut replicas) {
+                if !is_running(replica, now_ms) {
+                    continue;
+                }
+                let meter = if replica == 0 { &mut state.starvation } else { meter };
+                meter.record_poll(now_us);
+                if now_us >= *due_us {
+                    *due_us = now_us + REPORT_INTERVAL_US + 7000 * u64::from(replica);
+                    let lost_percent = meter.finish_interval(now_us);
+                    let report = StarvationReport { lost_percent, received_at_us: now_us };
+                    if replica > 0 {
+                        state.followers.entry(replica).or_default().starvation = Some(report);
+                    }
+                }
+            }
+            state.own.is_starved = state.starvation.is_starved();
+            is_running(0, now_ms) && !state.list_successors(now_us).is_empty()
+        })
+    }
+
+    #[test]
+    fn starved_leader_hands_over_only_if_most_followers_have_cpu_time() {
+        for period_ms in [20, 100, 240] {
+            let find_handover_ms = |starved_count| {
+                find_starved_handover_ms(|replica, now_ms| {
+                    replica >= starved_count || now_ms < 5200 || now_ms % period_ms < period_ms / 20
+                })
+            };
+            for starved_count in [1, 3] {
+                let time_ms = find_handover_ms(starved_count).unwrap();
+                assert!((5200..7000).contains(&time_ms), "{time_ms} ms, period {period_ms} ms");
+            }
+            assert_eq!([4, 6, 7].map(find_handover_ms), [None; 3], "period {period_ms} ms");
+        }
+    }
+
+    #[test]
+    fn one_pause_of_the_leader_or_of_the_machine_moves_nothing() {
+        for (paused_count, pauses_ms) in [(1, 5000..5280), (1, 5300..5580), (7, 5300..9000)] {
+            let is_running =
+                |replica, now_ms| replica >= paused_count || !pauses_ms.contains(&now_ms);
+            assert_eq!(find_starved_handover_ms(is_running), None, "{pauses_ms:?}");
+        }
+    }
+
+    #[test]
+    fn stall_moves_the_leadership_later_to_a_follower_whose_syncs_could_explain_it() {
+        let own = Fitness { is_stalled: true, ..Fitness::default() };
+        let mut state = HandoverState { own, ..HandoverState::default() };
+        for (replica, acknowledged_index) in [(1, 0), (2, 1)] {
+            state.followers.insert(replica, Follower::default());
+            let latency = state.latencies.entry(replica).or_default();
+            [0, 4_000_000].into_iter().for_each(|it| latency.observe(1, acknowledged_index, it));
+        }
+        assert!(state.is_lagging(1) && !state.is_lagging(2));
+        state.stall_excess_us = 20_000_000;
+        assert_eq!(state.list_successors(0), [(2, Impairment::Stalled)]);
+        state.stall_excess_us = 70_000_000;
+        assert_eq!(state.list_successors(0).len(), 2);
     }
 
     #[test]

@@ -147,6 +147,8 @@ pub enum NodeMessage {
     },
     /// How well the sender could lead.
     Fitness(Fitness),
+    /// The percentage of the recent time in which the sender did not run.
+    Starvation(u8),
 }
 
 impl NodeMessage {
@@ -167,6 +169,7 @@ impl NodeMessage {
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
             Self::Fitness(_) => ProtocolVersion::V3,
+            Self::Starvation(_) => ProtocolVersion::V4,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }

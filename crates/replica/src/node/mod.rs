@@ -132,6 +132,7 @@ impl Node {
             }
             NodeMessage::Clock(message) => self.handle_clock_message(from, message, ports),
             NodeMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
+            NodeMessage::Starvation(percent) => self.handle_starvation(from, percent, ports),
             NodeMessage::Attestation(attestation) => self.propose_attestation(attestation),
             NodeMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)

@@ -44,6 +44,7 @@ pub(super) enum Impairment {
     DiskSpace,
     Memory,
     SigningKey,
+    Starved,
     UnreachableRegion,
 }
 
@@ -58,6 +59,9 @@ pub struct Fitness {
     pub(super) memory: Resource,
     /// Whether the replica is a voter that cannot sign for new blocks.
     pub(super) lacks_key: bool,
+    /// Whether it lacks CPU time. A follower reports the measure in a message of its own.
+    #[serde(skip)]
+    pub(super) is_starved: bool,
     /// Indexed by region.
     pub(super) regions: Vec<Reachability>,
 }
@@ -71,6 +75,7 @@ impl Fitness {
             (Impairment::DiskSpace, self.disk.is_worse_than(other.disk)),
             (Impairment::Memory, self.memory.is_worse_than(other.memory)),
             (Impairment::SigningKey, self.lacks_key && !other.lacks_key),
+            (Impairment::Starved, self.is_starved && !other.is_starved),
             (Impairment::UnreachableRegion, self.has_worse_link_than(other)),
         ];
         impairments.into_iter().find_map(|(impairment, applies)| applies.then_some(impairment))

@@ -2,7 +2,8 @@
 //!
 //! A quorum of followers commits without the leader's disk. The leader therefore compares, for one
 //! entry at a time, how long its own write took with how long the commit took. If all disks are
-//! slow, the commit is as slow, and nobody hands over.
+//! slow, the commit is as slow, and nobody hands over. The followers may have slowed down just after
+//! that commit, so a successor must also be faster [now](SlowDiskDetector::is_slower_than).
 
 use zledger_consensus::Status;
 
@@ -14,6 +15,10 @@ const MIN_EXCESS_US: u64 = 50_000;
 const SLOW_PERIOD_US: u64 = 2_000_000;
 /// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
 const RECOVERY_WRITE_COUNT: u32 = 2;
+
+pub(super) fn is_much_slower(latency_us: u64, other_latency_us: u64) -> bool {
+    latency_us > LATENCY_FACTOR * other_latency_us + MIN_EXCESS_US
+}
 
 /// One entry whose write is being timed.
 struct Sample {
@@ -28,9 +33,15 @@ pub(super) struct SlowDiskDetector {
     /// The start of the first write in the current series of slow ones.
     slow_since_us: Option<u64>,
     fast_write_count: u32,
+    /// How long the last timed write took, or has taken so far.
+    latency_us: u64,
 }
 
 impl SlowDiskDetector {
+    pub fn is_slower_than(&self, follower_latency_us: u64) -> bool {
+        is_much_slower(self.latency_us, follower_latency_us)
+    }
+
     /// Takes the current status, and returns whether the leader should hand over.
     pub fn observe(&mut self, status: &Status, now_us: u64) -> bool {
         if !status.is_leader {
@@ -47,8 +58,8 @@ impl SlowDiskDetector {
         if status.commit_index >= sample.index {
             sample.commit_latency_us.get_or_insert(elapsed_us);
         }
-        let is_slow = (sample.commit_latency_us)
-            .is_some_and(|latency_us| elapsed_us > LATENCY_FACTOR * latency_us + MIN_EXCESS_US);
+        self.latency_us = elapsed_us;
+        let is_slow = sample.commit_latency_us.is_some_and(|it| is_much_slower(elapsed_us, it));
         let slow_since_us = self.slow_since_us.unwrap_or(sample.appended_at_us);
         if status.durable_index >= sample.index {
             self.sample = None;
