@@ -34,6 +34,8 @@ const LABEL_SEPARATOR: &str = " of label ";
 
 pub struct RepetitionCheck<'a> {
     label: &'a str,
+    /// Releases before 0.4.0 cannot read a later trust root.
+    may_have_earlier_imports: bool,
     sender: &'a Sender<'a, TransferRequest>,
     rows: &'a Rows<TransferRequest>,
     unlabeled_ids: &'a UnlabeledIds,
@@ -53,16 +55,22 @@ pub struct PaidRows {
 impl<'a> RepetitionCheck<'a> {
     pub fn new(
         label: &'a str,
+        genesis: &Genesis,
         sender: &'a Sender<'a, TransferRequest>,
         rows: &'a Rows<TransferRequest>,
         unlabeled_ids: &'a UnlabeledIds,
         recorded: BTreeMap<usize, Position>,
     ) -> Self {
-        Self { label, sender, rows, unlabeled_ids, recorded, new_markers: Vec::new() }
+        let may_have_earlier_imports = genesis.protocol_version() <= ProtocolVersion::V3;
+        let new_markers = Vec::new();
+        Self { label, may_have_earlier_imports, sender, rows, unlabeled_ids, recorded, new_markers }
     }
 
     /// Returns `None` unless an import without a label has paid a row that this one would send.
     pub async fn find_unlabeled_rows(&self) -> Result<Option<PaidRows>> {
+        if !self.may_have_earlier_imports {
+            return Ok(None);
+        }
         let is_paid =
             |_, it: &Transfer| matches!(it.status, OutcomeStatus::Settled | OutcomeStatus::Held);
         let mut positions = BTreeMap::new();
@@ -78,12 +86,7 @@ impl<'a> RepetitionCheck<'a> {
     }
 
     /// Finds the markers that are missing. Unless `is_repeat`, fails if another label has the rows.
-    pub async fn check_labels(
-        &mut self,
-        genesis: &Genesis,
-        search: &SearchArguments,
-        is_repeat: bool,
-    ) -> Result<()> {
+    pub async fn check_labels(&mut self, search: &SearchArguments, is_repeat: bool) -> Result<()> {
         let lanes = self.sender.list_lanes().iter();
         let lanes = lanes.filter(|lane| lane.row_indexes.iter().any(|&index| self.is_new(index)));
         let start_id = compute_marker_id(START_DOMAIN, 0, "");
@@ -96,7 +99,6 @@ impl<'a> RepetitionCheck<'a> {
             ))
         });
         let (note, mut searched_lanes) = (format_content_note(self.label), Vec::new());
-        let may_have_earlier_imports = genesis.protocol_version() <= ProtocolVersion::V3;
         for (lane, content_id, markers) in try_join_all(reads).await? {
             let (content, start) = (&markers[0], &markers[1]);
             match content.as_ref().map(get_note) {
@@ -113,7 +115,7 @@ impl<'a> RepetitionCheck<'a> {
                 Some(_) => {}
                 None => self.new_markers.push((lane, build_marker(lane, content_id, &note))),
             }
-            if may_have_earlier_imports {
+            if self.may_have_earlier_imports {
                 let start_height = start.as_ref().map(|marker| marker.position.height);
                 searched_lanes.push((lane, start_height.unwrap_or(u64::MAX)));
                 if start.is_none() {

@@ -94,7 +94,8 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
     if let Some((label, unlabeled_ids)) = label.zip(unlabeled_ids.as_ref()) {
         let import = LabeledImport::new(label, &arguments, &genesis, &sender, &rows);
         let (recorded, markers) = import.check_rows().await.context("nothing was sent")?;
-        let mut check = RepetitionCheck::new(label, &sender, &rows, unlabeled_ids, recorded);
+        let mut check =
+            RepetitionCheck::new(label, &genesis, &sender, &rows, unlabeled_ids, recorded);
         if !arguments.repeat
             && let Some(paid_rows) =
                 check.find_unlabeled_rows().await.context("nothing was sent")?
@@ -102,7 +103,7 @@ pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> R
             return refuse_paid_rows(Reporter::open(file, options.json)?, &rows, paid_rows);
         }
         let search = &arguments.search;
-        check.check_labels(&genesis, search, arguments.repeat).await.context("nothing was sent")?;
+        check.check_labels(search, arguments.repeat).await.context("nothing was sent")?;
         labeled = Some((import, markers, check));
     }
     let reporter = Reporter::open(file, options.json)?;
