@@ -47,7 +47,10 @@ fn verify_proof_prints_the_transfer_or_the_cause() {
     let text = run_audit("verify-proof", &document, &["--root", &root]).unwrap();
     assert!(text.contains("100.00 EUR") && text.contains("sg at height 1, index 0"), "{text}");
     let report = run_audit("verify-proof", &document, &["--root", &root, "--json"]).unwrap();
-    assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["status"], "settled");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["status"], "settled");
+    assert_eq!(report["unchecked"], json!(["signatures"]));
+    assert!(text.contains("unchecked   signatures"), "{text}");
 
     let assert_error = |input: &Value, root: &str, expected: &str| {
         let error = run_audit("verify-proof", input, &["--root", root]).unwrap_err();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use serde::Serialize;
 use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document};
 use zledger_client::api::Uuid;
 use zledger_types::Hash;
@@ -26,6 +27,14 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    proven: &'a ProvenTransfer,
+    /// What the command takes on trust, because it has no keys.
+    unchecked: [&'static str; 1],
+}
+
 fn parse_root(text: &str) -> Result<Hash, &'static str> {
     text.parse().map_err(|_| "expected 64 hexadecimal digits, as in a checkpoint's `root`")
 }
@@ -38,8 +47,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
     ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
+    let report = Report { proven: &proven, unchecked: ["signatures"] };
     match arguments.json {
-        true => writeln!(output, "{}", serde_json::to_string_pretty(&proven)?)?,
+        true => writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?,
         false => write_proven_transfer(output, &proven)?,
     }
     Ok(())
@@ -70,5 +80,6 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     }
     write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
     write_row("root", proven.root.to_string())?;
+    write_row("unchecked", "signatures: all of this holds only if you trust that root".into())?;
     write_row("ledger", proven.ledger.to_string())
 }

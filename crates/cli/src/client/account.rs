@@ -66,7 +66,8 @@ struct ShowArguments {
 struct StatusArguments {
     /// REGION:BANK:NUMBER
     account: AccountId,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
+    /// [default: random]
     #[arg(long)]
     id: Option<Uuid>,
 }
@@ -80,7 +81,8 @@ struct SupplyArguments {
     amount: Amount,
     /// The account's currency
     currency: Currency,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
+    /// [default: random]
     #[arg(long)]
     id: Option<Uuid>,
 }

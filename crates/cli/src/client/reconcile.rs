@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Report only this bank [default: all that the credential may see]
     #[arg(long)]
     bank: Option<u16>,
+    /// Exit with 0 for a provisional result, as while a region is cut off
+    #[arg(long, conflicts_with = "require_final")]
+    allow_provisional: bool,
     /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
     /// cover the report
     #[arg(long)]
@@ -72,7 +75,8 @@ struct Document<'a> {
     verdict: &'a Verdict,
 }
 
-pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { region, bank, allow_provisional, require_final, options } = arguments;
     run_to_completion(async {
         let session = options.open_session("auditor")?;
         let (report, verdict) = check_ledger(&session, region, bank, require_final).await?;
@@ -85,6 +89,9 @@ pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Res
         ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
         if require_final {
             check_finality(&report, &verdict)?;
+        } else if !allow_provisional {
+            (verdict.check_not_provisional())
+                .context("the result is provisional, which only --allow-provisional accepts")?;
         }
         Ok(())
     })
@@ -186,6 +193,13 @@ impl Verdict {
             .collect()
     }
 
+    fn check_not_provisional(&self) -> Result<()> {
+        let regions = self.unwitnessed_regions.join(", ");
+        ensure!(regions.is_empty(), "no checkpoint has the current state of {regions}");
+        ensure!(self.unread_sources.is_empty(), "not checked: {}", self.unread_sources.join(" "));
+        Ok(())
+    }
+
     /// Returns an empty string after a failure.
     fn describe_success(&self, report: &Reconciliation) -> String {
         if !self.list_failures().is_empty() {
@@ -252,10 +266,7 @@ fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     for (region, source) in &report.sources {
         ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
     }
-    let regions = &verdict.unwitnessed_regions;
-    ensure!(regions.is_empty(), "no checkpoint has the current state of {}", regions.join(", "));
-    ensure!(verdict.unread_sources.is_empty(), "not checked: {}", verdict.unread_sources.join(" "));
-    Ok(())
+    verdict.check_not_provisional()
 }
 
 #[cfg(test)]

@@ -57,7 +57,8 @@ struct SendArguments {
     amount: Amount,
     /// The currency of both accounts
     currency: Currency,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key in the payer's region. Pass the same one to resend: without it, each
+    /// run is a new payment [default: random]
     #[arg(long)]
     id: Option<Uuid>,
     /// Free text for the receiving bank

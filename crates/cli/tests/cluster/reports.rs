@@ -108,7 +108,7 @@ async fn a_partial_cluster_file_gives_no_claim_about_the_rest() {
     let text = cluster.run_text("status --cluster edited.json").await;
     assert!(text.contains("replicas [0, 1] of sg") && !text.contains("quorum"), "{text}");
 
-    let text = cluster.run_text("reconcile --cluster edited.json --timeout 60").await;
+    let text = cluster.run_failing("reconcile --cluster edited.json --timeout 60").await;
     assert!(text.contains("replicas [0, 1] of sg") && !text.contains(SUCCESS), "{text}");
     let arguments = "--cluster edited.json --require-final --timeout 60";
     assert_reconcile_fails(&cluster, arguments, "replicas [0, 1] of sg").await;
@@ -150,7 +150,8 @@ async fn an_isolated_replica_of_the_witness_does_not_hide_a_rollback() {
     );
 
     cluster.kill_replicas(&cluster.topology.list_region_replicas("fra")).await;
-    let text = cluster.run_text("reconcile --region sg").await;
+    let text = cluster.run_failing("reconcile --region sg").await;
+    assert!(text.contains("the result is provisional"), "{text}");
     assert!(text.contains("not checked: fra gave no checkpoint"), "{text}");
 }
 

@@ -90,7 +90,8 @@ async fn added_bank_works_in_every_region_under_load() {
     for region in REGIONS {
         cluster.wait_for_checkpoint(region, |_| true).await;
     }
-    assert!(cluster.run_text("reconcile --bank 900 --credential auditor").await.contains("900"));
+    let report = cluster.run_text("reconcile --bank 900 --credential auditor --allow-provisional");
+    assert!(report.await.contains("900"));
     assert!(cluster.run_text("admin bank list").await.contains("NEWBDEFFXXX"));
     for (command, reason) in [
         ("admin bank set 1 --bic NEWBDEFF", "identifier_in_use"),
