@@ -79,7 +79,7 @@ pub(crate) fn remove_obsolete_file(disk: &dyn Disk, name: &str) -> io::Result<()
 }
 
 /// A file that starts with a header, and its name for error messages.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct StoredFile {
     name: String,
     file: Arc<dyn File>,
@@ -114,17 +114,28 @@ impl StoredFile {
     /// Opens a file that must exist, and returns it with the parameters of its header.
     pub fn open(disk: &dyn Disk, name: &str, magic: Magic) -> io::Result<(Self, [u64; 2])> {
         let file = Self::open_unverified(disk, name)?;
-        let header = file.read_block(0, HEADER_SIZE as usize, [0, 0])?;
+        file.read_header(magic).map(|parameters| (file, parameters))
+    }
+
+    /// Verifies the header, and returns its parameters.
+    pub fn read_header(&self, magic: Magic) -> io::Result<[u64; 2]> {
+        let header = self.read_block(0, HEADER_SIZE as usize, [0, 0])?;
         if header[..8] != magic {
             let (actual, expected) = (header[..8].escape_ascii(), magic.escape_ascii());
-            return Err(file.report_corruption(0, format!("magic {actual}, expected {expected}")));
+            return Err(self.report_corruption(0, format!("magic {actual}, expected {expected}")));
         }
         let version = u32::from_le_bytes(get_array(&header, 8));
         if version != FORMAT_VERSION {
+            let name = &self.name;
             let message = format!("{name} has format version {version}, expected {FORMAT_VERSION}");
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
-        Ok((file, [12, 20].map(|offset| u64::from_le_bytes(get_array(&header, offset)))))
+        Ok([12, 20].map(|offset| u64::from_le_bytes(get_array(&header, offset))))
+    }
+
+    /// Replaces the handle with one that `wrap` derives from it.
+    pub fn map_file(self, wrap: impl FnOnce(Arc<dyn File>) -> Arc<dyn File>) -> Self {
+        Self { name: self.name, file: wrap(self.file) }
     }
 
     pub fn get_name(&self) -> &str {

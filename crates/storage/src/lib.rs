@@ -26,7 +26,7 @@ mod snapshot;
 
 pub use derived::{ArrayFile, RecordFile, TreeFile};
 pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk, open_for_overwrite};
-pub use error::is_damage;
+pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{

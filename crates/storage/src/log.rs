@@ -17,6 +17,7 @@
 
 mod damaged_stream;
 mod layout;
+mod patch;
 mod preallocator;
 mod reader;
 mod record;

@@ -10,8 +10,9 @@ use rustix::io::Errno;
 
 use super::direct::DirectWriter;
 use super::{Disk, File, validate_name};
+use crate::error::{create_read_error, is_read_error};
 
-/// A directory that this process holds an exclusive lock on.
+/// A directory that this process holds an exclusive lock on, unless it is shared.
 #[derive(Debug)]
 pub struct FileSystemDisk {
     path: PathBuf,
@@ -66,21 +67,31 @@ impl FailureHandler {
 impl FileSystemDisk {
     /// Opens and locks the existing directory at `path`.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
-        let path = path.into();
-        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
-        match directory.try_lock() {
-            Ok(()) => Ok(Self {
-                path,
-                directory,
-                are_files_writable: true,
-                failure_handler: FailureHandler(Arc::new(|_| ())),
-            }),
-            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
+        let disk = Self::open_shared(path)?;
+        let path = &disk.path;
+        match disk.directory.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", path)(error)),
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
                 Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
             }
         }
+    }
+
+    /// Opens the existing directory at `path` without a lock, for files that no other process uses.
+    pub fn open_shared(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
+        let failure_handler = FailureHandler(Arc::new(|_| ()));
+        Ok(Self { path, directory, are_files_writable: true, failure_handler })
+    }
+
+    /// Returns whether writes to the file `name` can bypass the page cache.
+    pub fn supports_direct_writes(&self, name: &str) -> io::Result<bool> {
+        let path = self.resolve_name(name)?;
+        let file = fs::File::open(&path).map_err(add_context("open", &path))?;
+        Ok(DirectWriter::open(&file).is_some())
     }
 
     /// Calls `handler` before returning the error of a failed sync, or of a modification that the
@@ -278,14 +289,18 @@ impl File for FileSystemFile {
 fn classify_read_error(error: io::Error) -> io::Error {
     match Errno::from_io_error(&error) {
         None | Some(Errno::NOMEM | Errno::NOBUFS | Errno::AGAIN | Errno::INTR) => error,
-        Some(_) => io::Error::new(io::ErrorKind::InvalidData, error),
+        Some(_) => create_read_error(error.to_string()),
     }
 }
 
 /// Returns a function that adds `operation` and `path` to an error and keeps its kind.
 fn add_context(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
-        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+        let message = format!("cannot {operation} {}: {error}", path.display());
+        match is_read_error(&error) {
+            true => create_read_error(message),
+            false => io::Error::new(error.kind(), message),
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
+use crate::error::create_read_error;
 
 /// An injected failure. It lasts until [`MemoryDisk::set_fault`] or [`MemoryDisk::crash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Fault {
     FailSync,
     /// Operations that would grow a file fail with [`io::ErrorKind::StorageFull`].
     StorageFull,
+    /// Every read of a file fails, while writes succeed.
+    FailReads,
 }
 
 /// An in-memory directory for tests and simulation. Clones refer to the same directory.
@@ -352,12 +355,14 @@ impl File for MemoryFile {
             let message = format!("{} has no {} bytes at offset {offset}", self.name, buffer.len());
             io::Error::new(io::ErrorKind::UnexpectedEof, message)
         })?;
+        if state.fault == Some(Fault::FailReads) {
+            return Err(create_read_error(format!("injected read failure on {}", self.name)));
+        }
         let start = offset as usize - offset as usize % PHYSICAL_SECTOR_SIZE;
         let mut sectors = inode.unreadable_offsets.range_mut(start..offset as usize + buffer.len());
         if let Some((it, read_count)) = sectors.find(|(_, read_count)| **read_count > 0) {
             *read_count -= 1;
-            let message = format!("{} is unreadable at offset {it}", self.name);
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            return Err(create_read_error(format!("{} is unreadable at offset {it}", self.name)));
         }
         buffer.copy_from_slice(source);
         Ok(())

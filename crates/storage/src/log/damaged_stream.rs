@@ -8,19 +8,20 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::layout::Layout;
+use super::patch::Patch;
 use super::sector::{
     PAYLOAD_SIZE, correct_flipped_bit, decode_sector, flip_bit_until_valid, get_file_offset,
     get_sector_index,
 };
 use super::segment::{Segment, SegmentName};
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
-use crate::format::{HEADER_SIZE, strip_checksum};
+use crate::format::{HEADER_SIZE, StoredFile, strip_checksum};
 use crate::{Disk, File};
 
 /// Sectors per read.
 const READ_SECTOR_COUNT: usize = 64;
 /// Stands for a sector that the device cannot read. It is not valid.
-const UNREADABLE_SECTOR: [u8; SECTOR_SIZE] = [u8::MAX; SECTOR_SIZE];
+pub(super) const UNREADABLE_SECTOR: [u8; SECTOR_SIZE] = [u8::MAX; SECTOR_SIZE];
 /// The corrections to attempt per segment. Each computes up to 4,096 checksums.
 const MAX_CORRECTION_COUNT: usize = 64;
 
@@ -36,13 +37,18 @@ pub(super) struct DamagedStream {
     pub sealed_layout: Option<Layout>,
     has_valid_length: bool,
     pub has_damage: bool,
-    /// The file range of the last read that the device failed.
-    pub unreadable_range: Option<Range<u64>>,
+    /// The file ranges of the reads that the device failed.
+    pub unreadable_ranges: Vec<Range<u64>>,
 }
 
 impl DamagedStream {
-    pub fn read(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
-        let segment = accept_corruption(Segment::open(disk, name))?;
+    pub fn read(disk: &dyn Disk, name: SegmentName, patch: &Patch) -> io::Result<Self> {
+        let Some(file) = accept_corruption(StoredFile::open_unverified(disk, &name.to_string()))?
+        else {
+            return Ok(Self { has_damage: true, ..Self::default() });
+        };
+        let file = patch.apply_to(file);
+        let segment = accept_corruption(Segment::from_file(file.clone(), name))?;
         let sealed_layout = match segment.as_ref().filter(|_| name.first_index.is_some()) {
             Some(segment) => accept_corruption(segment.read_seal())?.map(|(_, layout)| layout),
             None => None,
@@ -53,10 +59,7 @@ impl DamagedStream {
             segment.is_none() || name.first_index.is_some() && sealed_layout.is_none();
         let (mut bytes, mut payload_lengths) = (Vec::new(), Vec::new());
         let (mut attempt_count, mut corrections) = (0, Vec::new());
-        let Some(file) = accept_corruption(disk.open(&name.to_string()))? else {
-            return Ok(Self { has_damage: true, ..Self::default() });
-        };
-        let unreadable_range = visit_sectors(&*file, |index, mut sector| {
+        let unreadable_ranges = visit_sectors(&*file, |index, mut sector| {
             let is_intact = |bytes: &[u8]| {
                 bytes == [0; SECTOR_SIZE] || decode_sector(name.sequence, index, bytes).is_some()
             };
@@ -94,7 +97,7 @@ impl DamagedStream {
             sealed_layout,
             has_valid_length,
             has_damage,
-            unreadable_range,
+            unreadable_ranges,
         })
     }
 
@@ -117,47 +120,46 @@ impl DamagedStream {
 }
 
 /// Calls `visit` with the index of each whole sector, and its bytes if the device can read them.
-/// Returns the file range of the last failed read.
+/// Returns the file ranges of the failed reads.
 fn visit_sectors(
     file: &dyn File,
     mut visit: impl FnMut(u64, Option<&mut [u8]>),
-) -> io::Result<Option<Range<u64>>> {
-    let mut unreadable_range = None;
+) -> io::Result<Vec<Range<u64>>> {
+    let mut unreadable_ranges = Vec::new();
     let sector_count = (file.get_length()? / SECTOR_SIZE as u64).saturating_sub(1);
     let mut buffer = vec![0; READ_SECTOR_COUNT * SECTOR_SIZE];
     for first_index in (0..sector_count).step_by(READ_SECTOR_COUNT) {
         buffer.truncate((sector_count - first_index) as usize * SECTOR_SIZE);
-        unreadable_range =
-            read_sectors(file, get_file_offset(first_index), &mut buffer)?.or(unreadable_range);
+        unreadable_ranges.extend(read_sectors(file, get_file_offset(first_index), &mut buffer)?);
         for (sector, index) in buffer.chunks_exact_mut(SECTOR_SIZE).zip(first_index..) {
             visit(index, (*sector != UNREADABLE_SECTOR).then_some(sector));
         }
     }
-    Ok(unreadable_range)
+    Ok(unreadable_ranges)
 }
 
 /// Fills `buffer` with the whole sectors from `offset` on. Only those of an unreadable physical
-/// sector become [`UNREADABLE_SECTOR`]. Returns the file range of the last of those.
+/// sector become [`UNREADABLE_SECTOR`]. Returns the file ranges of those.
 pub(super) fn read_sectors(
     file: &dyn File,
     offset: u64,
     buffer: &mut [u8],
-) -> io::Result<Option<Range<u64>>> {
+) -> io::Result<Vec<Range<u64>>> {
     if accept_corruption(file.read_at(offset, buffer))?.is_some() {
-        return Ok(None);
+        return Ok(Vec::new());
     }
-    let (mut start, mut unreadable_range) = (0, None);
+    let (mut start, mut unreadable_ranges) = (0, Vec::new());
     while start < buffer.len() {
         let file_offset = offset + start as u64;
         let size = PHYSICAL_SECTOR_SIZE - file_offset as usize % PHYSICAL_SECTOR_SIZE;
         let end = buffer.len().min(start + size);
         if accept_corruption(file.read_at(file_offset, &mut buffer[start..end]))?.is_none() {
             buffer[start..end].as_chunks_mut().0.fill(UNREADABLE_SECTOR);
-            unreadable_range = Some(file_offset..offset + end as u64);
+            unreadable_ranges.push(file_offset..offset + end as u64);
         }
         start = end;
     }
-    Ok(unreadable_range)
+    Ok(unreadable_ranges)
 }
 
 /// Returns whether at most one bit of the header of `file` is wrong.

@@ -19,7 +19,7 @@ use super::sector::{
     PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
 };
 use super::segment::{Segment, SegmentName};
-use super::tail_copy::{StreamTail, TailSlots, get_tail_offset, restore_tail};
+use super::tail_copy::{RestoredTail, StreamTail, TailSlots, get_tail_offset, restore_tail};
 use super::writer::WriterState;
 use crate::Disk;
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
@@ -49,7 +49,11 @@ pub(super) fn recover_log(
             Some(previous) => previous,
             None => Segment::open(disk, names[position - 1])?.read_seal()?,
         };
-        restored_damage = restored_damage.or(restore_tail(disk, name)?);
+        let RestoredTail { damage, patch, .. } = restore_tail(disk, name)?;
+        if patch.is_some() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, damage.unwrap_or_default()));
+        }
+        restored_damage = restored_damage.or(damage);
         let mut scan = SectorScan::run(Segment::open(disk, name)?)?;
         let replay = Replay::run(&scan, hard_state, layout.last_index)?;
         if !replay.is_sealed {

@@ -83,6 +83,12 @@ impl LogRepair {
         self.salvage.confirm_entries(logs);
     }
 
+    /// Takes the intact end of the log as its true end. The caller must know from another record
+    /// that no later entry or vote was acknowledged.
+    pub fn confirm_tail(&mut self) {
+        self.salvage.confirm_tail();
+    }
+
     /// Copies about 4 MiB of intact entries, unless the next entry is missing.
     pub fn run_step(&mut self) -> io::Result<RepairStep> {
         Ok(match self.salvage.find_intact_entry(self.next_index) {
@@ -117,6 +123,16 @@ impl LogRepair {
         let must_retain = salvage.has_lost_tail() || self.next_index <= salvage.get_last_index();
         let sequence = salvage.intact_count as u64;
         retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
+    }
+
+    /// Returns whether [`Self::remove_retained_segments`] would remove anything.
+    pub fn has_removable_segments(disk: &dyn Disk) -> io::Result<bool> {
+        retention::has_removable_generations(disk)
+    }
+
+    /// Makes every later [`Self::remove_retained_segments`] do nothing.
+    pub fn keep_retained_segments(disk: &dyn Disk) -> io::Result<()> {
+        retention::make_generations_permanent(disk)
     }
 
     /// Removes the segments that repairs have retained. The log in `disk` must be open, and have

@@ -22,9 +22,10 @@ use zledger_consensus::{Entry, HardState};
 use super::TermEnds;
 use super::damaged_stream::DamagedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
+use super::patch::Patch;
 use super::record::{Record, decode_record, get_record_size};
 use super::segment::{Segment, SegmentName};
-use super::tail_copy::restore_tail;
+use super::tail_copy::{RestoredTail, restore_tail};
 use crate::Disk;
 use crate::format::StoredFile;
 
@@ -47,8 +48,10 @@ pub struct Salvage {
     hard_state: HardState,
     position: StreamPosition,
     is_damaged: bool,
-    /// The index in `segments` and the file range of the last read that the device failed.
-    failed_read: Option<(usize, Range<u64>)>,
+    /// One for each of `segments`.
+    patches: Vec<Patch>,
+    /// The index in `segments` and the file range of each read that the device failed.
+    failed_reads: Vec<(usize, Range<u64>)>,
 }
 
 /// Consecutive entries of one term in one range of a segment's stream.
@@ -96,20 +99,24 @@ impl Salvage {
             hard_state: HardState::default(),
             position: StreamPosition::Complete,
             is_damaged: false,
-            failed_read: None,
+            patches: Vec::new(),
+            failed_reads: Vec::new(),
         };
         let (mut end, mut next_sequence) = (StreamEnd::Seal, 0);
         for name in names {
-            if name.first_index.is_none() {
-                salvage.is_damaged |= restore_tail(&*salvage.disk, name)?.is_some();
-            }
-            let stream = DamagedStream::read(&*salvage.disk, name)?;
+            let tail = match name.first_index {
+                None => restore_tail(&*salvage.disk, name)?,
+                Some(_) => RestoredTail::default(),
+            };
+            salvage.is_damaged |= tail.damage.is_some();
+            let patch = tail.patch.unwrap_or_default();
+            let stream = DamagedStream::read(&*salvage.disk, name, &patch)?;
             let is_successor = name.sequence == next_sequence;
             let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
             next_sequence = name.sequence + 1;
-            if let Some(range) = stream.unreadable_range.clone() {
-                salvage.failed_read = Some((salvage.segments.len(), range));
-            }
+            let ranges = tail.unreadable_ranges.iter().chain(&stream.unreadable_ranges);
+            salvage.failed_reads.extend(ranges.map(|it| (salvage.segments.len(), it.clone())));
+            salvage.patches.push(patch);
             salvage.segments.push((name.sequence, name.to_string()));
             salvage.is_damaged |= stream.has_damage || !is_successor;
             if is_spare {
@@ -143,14 +150,21 @@ impl Salvage {
         self.position != StreamPosition::Complete
     }
 
-    /// Returns whether the device failed a read of the scan. Those bytes may be intact.
-    pub fn has_read_error(&self) -> bool {
-        self.failed_read.is_some()
+    pub(super) fn confirm_tail(&mut self) {
+        self.position = StreamPosition::Complete;
     }
 
-    /// Repeats the last failed read of the scan. Returns whether there was one, and it now succeeds.
-    pub fn retry_failed_read(&self) -> bool {
-        self.failed_read.as_ref().is_some_and(|(segment_index, range)| {
+    /// Returns whether the device failed a read of the scan. Those bytes may be intact.
+    pub fn has_read_error(&self) -> bool {
+        !self.failed_reads.is_empty()
+    }
+
+    /// Repeats the last failed read of the scan, and one other that `attempt_count` selects, because
+    /// only some sectors may be permanently unreadable. Returns whether either now succeeds.
+    pub fn retry_failed_reads(&self, attempt_count: usize) -> bool {
+        let Some((last, others)) = self.failed_reads.split_last() else { return false };
+        let other = attempt_count.checked_rem(others.len()).map(|index| &others[index]);
+        [last].into_iter().chain(other).any(|(segment_index, range)| {
             let mut buffer = vec![0; (range.end - range.start) as usize];
             let file = self.disk.open(&self.segments[*segment_index].1);
             file.and_then(|file| file.read_at(range.start, &mut buffer)).is_ok()
@@ -184,6 +198,7 @@ impl Salvage {
             }
             let (sequence, name) = &self.segments[run.segment_index];
             let file = StoredFile::open_unverified(&*self.disk, name)?;
+            let file = self.patches[run.segment_index].apply_to(file);
             let segment = Segment { sequence: *sequence, min_length: 0, file };
             let mut stream = Bytes::from(segment.read_stream(run.bytes.clone())?);
             byte_count += stream.len() as u64;

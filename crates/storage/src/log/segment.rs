@@ -73,7 +73,12 @@ impl Segment {
     }
 
     pub fn open(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
-        let (file, [sequence, size]) = StoredFile::open(disk, &name.to_string(), MAGIC)?;
+        Self::from_file(StoredFile::open_unverified(disk, &name.to_string())?, name)
+    }
+
+    /// Verifies the header and the length of `file`.
+    pub fn from_file(file: StoredFile, name: SegmentName) -> io::Result<Self> {
+        let [sequence, size] = file.read_header(MAGIC)?;
         file.bypass_cache();
         if sequence != name.sequence {
             return Err(file.report_corruption(0, format!("header has sequence {sequence}")));

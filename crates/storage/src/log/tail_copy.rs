@@ -8,7 +8,8 @@
 //!
 //! A batch is acknowledged only after its copy is durable. So while every sector of both slots is
 //! valid, nothing after the latest complete copy was acknowledged, and damage there is a destroyed
-//! write. Without that proof it counts as a lost tail.
+//! write. Without that proof it counts as a lost tail, and nothing is written: the damaged sectors
+//! may be readable later. The copy then becomes a [`Patch`].
 //!
 //! The slots consist of valid sectors without payload, and use their padding. Releases 0.1 and 0.2
 //! take them for the remains of a torn batch, and erase them. Sealing truncates them.
@@ -17,7 +18,8 @@ use std::cmp::max_by_key;
 use std::io;
 use std::ops::Range;
 
-use super::damaged_stream::{accept_corruption, read_sectors};
+use super::damaged_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
+use super::patch::Patch;
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, encode_padding, encode_sector, encode_sectors, get_file_offset,
     get_sector_index,
@@ -224,15 +226,17 @@ struct Region {
     sequence: u64,
     file_offset: u64,
     bytes: Vec<u8>,
+    unreadable_ranges: Vec<Range<u64>>,
 }
 
 impl Region {
     fn read(file: &StoredFile, sequence: u64, range: Range<u64>) -> io::Result<Self> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
+        let mut unreadable_ranges = Vec::new();
         for (chunk, offset) in bytes.chunks_mut(READ_SIZE).zip(range.clone().step_by(READ_SIZE)) {
-            read_sectors(&**file, offset, chunk)?;
+            unreadable_ranges.extend(read_sectors(&**file, offset, chunk)?);
         }
-        Ok(Self { sequence, file_offset: range.start, bytes })
+        Ok(Self { sequence, file_offset: range.start, bytes, unreadable_ranges })
     }
 
     fn list_indexes(&self) -> Range<u64> {
@@ -278,6 +282,17 @@ impl Region {
         indexes.first().map(|&index| get_file_offset(index))
     }
 
+    /// Returns the sectors that differ from `stored`, or could not be read. A device fails the read
+    /// of a whole physical sector, so a patch must hold all of an unreadable one.
+    fn create_patch(&self, stored: &Self) -> Patch {
+        let sectors = self.bytes.as_chunks().0.iter().zip(stored.bytes.as_chunks().0);
+        let offsets = (self.file_offset..).step_by(SECTOR_SIZE);
+        (offsets.zip(sectors))
+            .filter(|(_, (sector, stored))| sector != stored || **stored == UNREADABLE_SECTOR)
+            .map(|(offset, (sector, _))| (offset, *sector))
+            .collect()
+    }
+
     /// Durably writes the physical sectors that differ from `stored`. Each is written whole,
     /// because a device cannot change a part of an unreadable one.
     fn write_changes(&self, file: &StoredFile, stored: &Self) -> io::Result<()> {
@@ -296,16 +311,29 @@ impl Region {
     }
 }
 
+/// The result of [`restore_tail`].
+#[derive(Default)]
+pub(super) struct RestoredTail {
+    /// A description of the first damage, if there was more than a tear.
+    pub damage: Option<String>,
+    /// Present if an acknowledged batch may follow the latest copy. The file is then unchanged.
+    pub patch: Option<Patch>,
+    /// The file ranges whose reads failed, and that were not written.
+    pub unreadable_ranges: Vec<Range<u64>>,
+}
+
 /// Restores what the unsealed segment `name` lacks of its latest copy, and erases the remains of
-/// destroyed writes. Returns a description of the first damage, if there was more than a tear.
-pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Option<String>> {
+/// destroyed writes.
+pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<RestoredTail> {
     let sequence = name.sequence;
     let Some(file) = accept_corruption(StoredFile::open_unverified(disk, &name.to_string()))?
     else {
-        return Ok(None);
+        return Ok(RestoredTail::default());
     };
     file.disable_read_ahead();
-    let Some(copy) = StoredCopy::find_latest(&file, sequence)? else { return Ok(None) };
+    let Some(copy) = StoredCopy::find_latest(&file, sequence)? else {
+        return Ok(RestoredTail::default());
+    };
     let stored_slots = Region::read(&file, sequence, copy.slots.clone())?;
     // The search may have missed the latest copy because of a transient read error.
     let copy = copy.select_latest(&stored_slots);
@@ -329,20 +357,28 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Opt
         let sector = encode_sector([sequence, end_index], LOST_END_OFFSET, length, last_payload);
         restored.set_sector(end_index, &sector);
     }
+    let describe_damage = |offset, cause: &str| file.report_corruption(offset, cause).to_string();
+    let corrupt_index = restored.list_indexes().find(|&index| restored.is_corrupt(index));
+    if corrupt_index.is_some() || restored.find_durable_offset() == LOST_END_OFFSET {
+        let offset = get_file_offset(corrupt_index.unwrap_or(end_index).min(end_index));
+        return Ok(RestoredTail {
+            damage: Some(describe_damage(offset, "the end of the log and its copy are damaged")),
+            patch: Some(restored.create_patch(&stored)),
+            unreadable_ranges: [stored_slots.unreadable_ranges, stored.unreadable_ranges].concat(),
+        });
+    }
     restored.write_changes(&file, &stored)?;
 
-    // A physical sector of the slots may hold the only copy until the stream is synced. After a lost
-    // end, an unreadable one may hold the only copy of the last batch, and the repair retains it.
+    // A physical sector of the slots may hold the only copy until the stream is synced.
     let mut slots = stored_slots.clone();
-    if let Some(offset) = slots.erase_corrupt_sectors(slots.list_indexes().start)
-        && restored.find_durable_offset() != LOST_END_OFFSET
-    {
+    if let Some(offset) = slots.erase_corrupt_sectors(slots.list_indexes().start) {
         file.sync()?;
         slots.write_changes(&file, &stored_slots)?;
         damage_offset.get_or_insert(offset);
     }
     let cause = "the end of the log was restored from its other copy";
-    Ok(damage_offset.map(|offset| file.report_corruption(offset, cause).to_string()))
+    let damage = damage_offset.map(|offset| describe_damage(offset, cause));
+    Ok(RestoredTail { damage, ..RestoredTail::default() })
 }
 
 /// Replaces the sectors of `region` that have less than `copy`. Returns the file offset of the

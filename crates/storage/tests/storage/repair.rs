@@ -189,19 +189,24 @@ fn check_transient_read_errors(last_payload_size: usize) {
         writer.sync().unwrap();
     }
     let (name, expected) = ("log-0000000000", read_log(&original.deep_copy()).unwrap().1);
+    let mut patched_count = 0;
     for offset in (4096..read_file(&original, name).len()).step_by(4096) {
         for read_count in (1..10).chain([u64::MAX]) {
             let disk = original.deep_copy();
             disk.make_unreadable(name, 0).unwrap();
             disk.fail_reads(name, offset, read_count).unwrap();
             _ = read_log(&disk);
-            Salvage::scan(share_disk(&disk)).unwrap();
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            // The older slot must supply the earlier batches, in case the errors are permanent.
+            let entries = salvage.read_entries(1..u64::MAX, u64::MAX).unwrap();
+            patched_count += usize::from(salvage.has_lost_tail() && entries == expected[..2]);
             disk.clear_read_errors();
             let salvage = Salvage::scan(share_disk(&disk)).unwrap();
             let entries = salvage.read_entries(1..u64::MAX, u64::MAX).unwrap();
             assert!(entries == expected, "{read_count} failed reads at {offset} destroy a batch");
         }
     }
+    assert!(patched_count > 0);
 }
 
 #[test]
@@ -209,9 +214,8 @@ fn transient_read_errors_in_the_last_batch_and_its_copy_lose_nothing() {
     check_transient_read_errors(600);
 }
 
-/// The older slot is written over the start of the batch, which the newer one does not hold.
+/// The newer slot does not hold the start of the batch, so the older one must not be written there.
 #[test]
-#[should_panic(expected = "destroy a batch")]
 fn transient_read_errors_in_a_batch_that_exceeds_its_slot_lose_nothing() {
     check_transient_read_errors(10_000);
 }

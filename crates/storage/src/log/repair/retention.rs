@@ -4,6 +4,7 @@
 //! repair becomes a *generation*: the empty file `retained-GENERATION-from-SEQUENCE`, and the
 //! segments that it replaced, as `retained-GENERATION-log-*`. A generation shares the segments before
 //! `SEQUENCE` with its successor, so every later repair becomes one too, until all are removed.
+//! The empty file `retained-permanently` leaves their removal to an operator.
 
 use std::io;
 
@@ -12,6 +13,7 @@ use crate::Disk;
 use crate::log::segment::SegmentName;
 
 const PREFIX: &str = "retained-";
+const PERMANENT_NAME: &str = "retained-permanently";
 
 /// Ordered from the oldest to the latest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,8 +85,24 @@ pub(super) fn clean_up_segments(disk: &dyn Disk) -> io::Result<()> {
     Ok(())
 }
 
+fn are_generations_permanent(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == PERMANENT_NAME))
+}
+
+pub(super) fn has_removable_generations(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(!Generation::list_all(disk)?.is_empty() && !are_generations_permanent(disk)?)
+}
+
+pub(super) fn make_generations_permanent(disk: &dyn Disk) -> io::Result<()> {
+    disk.create(PERMANENT_NAME)?;
+    disk.sync_directory()
+}
+
 /// Removes the oldest generation first, so that a crash leaves each remaining one complete.
 pub(super) fn remove_generations(disk: &dyn Disk) -> io::Result<()> {
+    if are_generations_permanent(disk)? {
+        return Ok(());
+    }
     for generation in Generation::list_all(disk)? {
         change_phase(disk, &generation.format_name(), None)?;
     }
