@@ -64,7 +64,7 @@ interval to a restart under load.
 Deleting the marker at the format hides a mistaken `--format new` on a live member. Keeping it makes
 every replica of a re-created cluster behind, forever. The two cases look the same locally, so the
 peers decide: the replica is behind until all of them have announced term 0. A forgotten vote or
-acknowledgement implies a peer with a higher term.
+acknowledgement implies a peer with a higher term. That [now applies](#a-commit-index-beside-the-signing-key) without a marker too.
 
 ## Slow leader
 

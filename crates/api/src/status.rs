@@ -137,6 +137,11 @@ pub struct Storage {
     pub damage_age_ms: Option<u64>,
     /// The finding that keeps the replica out of its region until its directory is replaced.
     pub quarantine: Option<String>,
+    /// Whether the signing key is on the data directory's volume. A rollback of that volume is then
+    /// undetected after a reboot. It is null for a replica of release 0.3.
+    pub is_key_on_data_volume: Option<bool>,
+    /// Why the commit index beside the signing key, which detects a rollback, cannot be written.
+    pub commit_record_error: Option<String>,
 }
 
 impl Storage {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_config::{Access, ServerConfig, create_directory};
-use zledger_replica::{RestoreScope, restore_directory};
+use zledger_replica::{RestoreScope, remove_host_record, restore_directory};
 use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Signer};
 
@@ -105,6 +105,13 @@ pub fn restore_backup(
     }
     if scope == RestoreScope::Region && marker_path.try_exists()? {
         fs::remove_file(marker_path).with_context(|| format!("cannot remove {marker_path:?}"))?;
+    }
+    if scope == RestoreScope::Region {
+        FileSystemDisk::open_shared(config.signing_key.with_file_name("."))
+            .and_then(|key_disk| remove_host_record(&key_disk, signer))
+            .context(
+                "cannot remove the commit index beside signing_key, which is ahead of the backup",
+            )?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
     let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));

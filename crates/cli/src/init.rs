@@ -30,6 +30,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     for (name, region) in &cluster_file.regions {
         let replica_count = region.replicas.len();
+        if replica_count == 1 {
+            eprintln!(
+                "warning: region {name} has one replica, so a disk that fails or drops a synced \
+                 write loses acknowledged transfers. Use three or more in production."
+            );
+        }
         eprintln!(
             "warning: with {replica_count} replica(s), region {name} tolerates no dead replica \
              after a power cut. It then stays down until that replica returns, or an operator \

@@ -40,15 +40,18 @@ pub struct Marker {
 }
 
 impl Marker {
-    /// Returns whether the disk holds the vote and the entries that the marker records.
-    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
-        let HardState { term, vote, .. } = recovered.hard_state;
+    /// Returns whether a disk holds the vote and the entries that the marker records. `find_term`
+    /// returns the term of its entry at an index above 0, if it has one.
+    pub fn is_covered_by(
+        &self,
+        hard_state: HardState,
+        find_term: impl FnOnce(u64) -> io::Result<Option<u64>>,
+    ) -> io::Result<bool> {
+        let HardState { term, vote, .. } = hard_state;
         let has_vote =
             term > self.term || (term == self.term && (self.vote.is_none() || vote == self.vote));
         let Position { index, term } = self.last;
-        Ok(has_vote
-            && index <= recovered.last_index
-            && (index == 0 || log.get_term(index)? == term))
+        Ok(has_vote && (index == 0 || find_term(index)? == Some(term)))
     }
 }
 
@@ -197,6 +200,8 @@ pub(crate) struct Rejoin {
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
+    /// Whether the disk is [`DiskOrigin::Reformatted`], and the group is not yet known to be new.
+    may_be_new_group: bool,
     emitted_marker: Option<Marker>,
 }
 
@@ -213,6 +218,7 @@ impl Rejoin {
             attestation: None,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
+            may_be_new_group: config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted),
             emitted_marker: None,
         })
     }
@@ -265,6 +271,14 @@ impl Rejoin {
         self.entry_index = None;
     }
 
+    /// Takes a reformatted disk to be one of a new group. That is no proof, so the first election
+    /// still waits for every voter, and is marked like one after a power cut.
+    pub fn mark_group_new(&mut self) {
+        if std::mem::take(&mut self.may_be_new_group) && self.lasting_trust == Trust::Behind {
+            self.lasting_trust = Trust::Unverified;
+        }
+    }
+
     pub fn mark_attested(&mut self) {
         self.attestation.get_or_insert_default();
     }
@@ -296,6 +310,10 @@ impl Rejoin {
     /// Returns the marker of the given durable state, if it differs from the previous one.
     pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
         let HardState { term, vote, .. } = hard_state;
+        // The origin says as much, and this marker would outlast it in a new group.
+        if self.may_be_new_group && term == 0 {
+            return None;
+        }
         let trust = self.lasting_trust;
         let marker = Marker { version: MARKER_VERSION, trust, term, vote, last };
         (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
@@ -315,9 +333,11 @@ fn assess_disk(
     if is_behind {
         return Ok(Trust::Behind);
     }
+    let find_term =
+        |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
     Ok(match config.marker.filter(|marker| marker.version == MARKER_VERSION) {
         None => Trust::Unverified,
-        Some(marker) if marker.is_covered(recovered, log)? => marker.trust,
+        Some(marker) if marker.is_covered_by(recovered.hard_state, find_term)? => marker.trust,
         Some(_) => Trust::Behind,
     })
 }

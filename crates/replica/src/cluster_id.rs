@@ -29,12 +29,15 @@ pub(crate) struct ClusterId {
 
 impl ClusterId {
     pub fn load(disk: &dyn Disk) -> Self {
-        let bytes = load_hint(disk, FILE_NAME).and_then(|bytes| bytes.try_into().ok());
         Self {
             creation_time_ms: OnceLock::new(),
-            stored_time_ms: Mutex::new(bytes.map(u64::from_le_bytes)),
+            stored_time_ms: Mutex::new(Self::load_stored_time(disk)),
             other_times_ms: Mutex::default(),
         }
+    }
+
+    pub fn load_stored_time(disk: &dyn Disk) -> Option<u64> {
+        load_hint(disk, FILE_NAME).and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes)
     }
 
     /// Writes the creation time to the file, once it is known and unless the file has it.

@@ -10,12 +10,12 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-use zledger_storage::{Disk, Log, LogRepair, is_damage};
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
+use zledger_storage::{Disk, Log, is_damage, is_read_error};
+use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer, StorageStatus};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
-use crate::commit_record::load_commit_index;
+use crate::host_record::HostRecord;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
@@ -68,9 +68,17 @@ fn truncate_cause(mut cause: String) -> String {
 
 /// The shared, durable record of a data directory's condition.
 pub struct Health {
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) host_record: HostRecord,
     /// Never locked during I/O.
     identity: Mutex<Identity>,
+    /// Whether the device failed to read the identity. `identity` is then a stand-in for a lost
+    /// one, and nothing is written.
+    is_identity_unreadable: AtomicBool,
+    /// Whether the replica waits for a successful read of its identity or of its log's end.
+    pub(crate) is_waiting_for_read: AtomicBool,
+    /// Whether an operator has ended that wait.
+    pub(crate) must_give_up_read: AtomicBool,
     /// Serializes the writes of `identity`.
     store_lock: Mutex<()>,
     /// The kind and the message of the first failure that ends this incarnation.
@@ -91,7 +99,10 @@ pub struct Health {
 impl Health {
     pub(crate) fn open(config: &ReplicaConfig) -> io::Result<Self> {
         let disk = &*config.disk;
-        let stored = Identity::load(disk, &config.signer)?;
+        let (stored, read_error) = match Identity::load(disk, &config.signer) {
+            Err(error) if is_read_error(&error) => (None, Some(error)),
+            result => (result?, None),
+        };
         if stored.is_none() && !Log::has_segments(disk)? {
             let finding = match disk.list()?.first() {
                 None => "is empty".to_owned(),
@@ -109,6 +120,10 @@ impl Health {
         let health = Self {
             disk: config.disk.clone(),
             identity: Mutex::new(stored.map_or_else(|| create_lost_identity(config), Ok)?),
+            host_record: HostRecord::load(config.key_directory.clone(), &config.signer),
+            is_identity_unreadable: read_error.is_some().into(),
+            is_waiting_for_read: false.into(),
+            must_give_up_read: false.into(),
             store_lock: Mutex::default(),
             is_stopping: false.into(),
             failure: OnceLock::new(),
@@ -119,6 +134,9 @@ impl Health {
             needs_snapshot: false.into(),
             unconfirmed_sample: Mutex::default(),
         };
+        if let Some(error) = read_error {
+            return health.count_damage(error.to_string()).map(|()| health);
+        }
         health.repair_identity()?;
         // After a killed process or a failed sync, what was read may be only in the page cache, or
         // only in the first copy. `update` would never store it again.
@@ -137,17 +155,21 @@ impl Health {
         self.disk.sync_directory()
     }
 
-    /// Stores that the replica is proven, with a log that is durable up to `durable_index`.
-    ///
-    /// That log replaces those that repairs have retained, unless it lacks entries that were
-    /// committed here. An attestation was then false, and they may be the last copy.
-    pub(crate) fn record_rejoin(&self, durable_index: u64) -> io::Result<()> {
-        if self.get_identity().origin == DiskOrigin::RolledBack
-            && durable_index >= load_commit_index(&*self.disk)
-        {
-            LogRepair::remove_retained_segments(&*self.disk)?;
-        }
-        self.update_identity(|identity| identity.origin = DiskOrigin::Existing)
+    pub(crate) fn is_identity_unreadable(&self) -> bool {
+        self.is_identity_unreadable.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the device now reads what it failed to read of the identity.
+    pub(crate) fn retry_identity_read(&self, signer: &Signer) -> bool {
+        !Identity::load(&*self.disk, signer).is_err_and(|error| is_read_error(&error))
+    }
+
+    /// Overwrites the unreadable identity with its stand-in, so that the replica is behind.
+    pub(crate) fn give_up_identity(&self) -> io::Result<()> {
+        let _store_guard = self.store_lock.lock();
+        self.get_identity().store(&*self.disk)?;
+        self.is_identity_unreadable.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Records durably what `error` shows about the data directory, and stops the node. A driver
@@ -212,7 +234,9 @@ impl Health {
         let mut identity = self.get_identity();
         change(&mut identity);
         if identity != *self.identity.lock() {
-            identity.store(&*self.disk)?;
+            if !self.is_identity_unreadable() {
+                identity.store(&*self.disk)?;
+            }
             *self.identity.lock() = identity;
         }
         Ok(())
@@ -272,6 +296,8 @@ impl Health {
             last_damage: identity.last_damage.clone(),
             damage_age_ms,
             quarantine: identity.quarantine.clone(),
+            is_key_on_data_volume: self.host_record.is_on_data_volume(),
+            commit_record_error: self.host_record.get_error(),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::DiskOrigin;
 use zledger_merkle::hash_leaf;
-use zledger_storage::{Disk, Log, is_damage, open_for_overwrite};
+use zledger_storage::{Disk, Log, is_damage, is_read_error, open_for_overwrite};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
@@ -97,11 +97,21 @@ impl Identity {
         }
     }
 
-    /// Reads the intact copies, and checks that they belong to `signer`'s replica.
+    /// Reads the intact copies, and checks that they belong to `signer`'s replica. If there is none,
+    /// a [read error](is_read_error) is returned, because that copy may be intact.
     pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Option<Self>> {
-        let copies = [read_copy(disk, FILE_NAMES[0])?, read_copy(disk, FILE_NAMES[1])?];
-        copies.iter().flatten().try_for_each(|copy| copy.check_owner(signer))?;
-        Ok(copies.into_iter().flatten().reduce(Self::merge_copy))
+        let (mut copies, mut read_error) = (Vec::new(), None);
+        for name in FILE_NAMES {
+            match try_read_copy(disk, name) {
+                Err(error) if is_read_error(&error) => read_error = Some(error),
+                result => copies.extend(result?),
+            }
+        }
+        copies.iter().try_for_each(|copy| copy.check_owner(signer))?;
+        match (copies.into_iter().reduce(Self::merge_copy), read_error) {
+            (None, Some(error)) => Err(error),
+            (identity, _) => Ok(identity),
+        }
     }
 
     /// Intact copies differ after an interrupted update, when either is valid, or because one is
@@ -172,10 +182,18 @@ impl Identity {
     }
 }
 
+/// Returns `None` if the copy is damaged or unreadable.
 fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
+    match try_read_copy(disk, name) {
+        Err(error) if is_read_error(&error) => Ok(None),
+        result => result,
+    }
+}
+
+fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let mut bytes = [0; FILE_SIZE];
     match disk.open(name).and_then(|file| file.read_at(0, &mut bytes)) {
-        Err(error) if is_damage(&error) => return Ok(None),
+        Err(error) if is_damage(&error) && !is_read_error(&error) => return Ok(None),
         result => result?,
     }
     let (hash, body) = bytes.split_at(size_of::<Hash>());

@@ -7,12 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use zledger_consensus::LogSource;
 use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::{DrainTimer, ProtocolVersion};
 
 use crate::activity::ActivityMaintainer;
 use crate::commit_record::store_commit_index;
 use crate::context::Context;
+use crate::host_record::CommittedEntry;
 use crate::node::clock::TimeRecordWriter;
 use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
@@ -134,16 +136,24 @@ impl Maintenance {
         status.commit_index.min(status.durable_index)
     }
 
-    fn record_commit_index(&mut self, must_sync: bool) {
+    fn record_commit_index(&mut self, must_sync: bool) -> io::Result<()> {
+        let Context { health, history, cluster_id, .. } = &*self.context;
         // Until the replica has caught up, the stored index tells a restore what this disk has lost.
-        if self.context.health.get_identity().origin == DiskOrigin::RolledBack {
-            return;
+        if health.get_identity().origin == DiskOrigin::RolledBack {
+            return Ok(());
         }
         let index = self.get_durable_commit_index();
         if std::mem::replace(&mut self.stored_commit_index, index) != index || must_sync {
             // A lack of space or of file descriptors only leaves an older bound.
             _ = store_commit_index(&*self.disk, index, must_sync);
+            if let Some(creation_time_ms) = cluster_id.get_creation_time_ms().filter(|_| index > 0)
+            {
+                let entry =
+                    CommittedEntry { creation_time_ms, term: history.log.get_term(index)?, index };
+                health.host_record.advance(entry, must_sync);
+            }
         }
+        Ok(())
     }
 
     /// Returns the number of bytes written.
@@ -202,7 +212,7 @@ impl Actor for Maintenance {
         self.context.health.measure_damage_age_ms(start_us / 1000);
         self.observe_view(start_us);
         let is_sync_due = start_us >= self.next_file_sync_us;
-        self.record_commit_index(is_sync_due);
+        self.record_commit_index(is_sync_due)?;
         self.time_record.update_record(&self.context, &*self.disk, ports);
         if is_sync_due {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;

@@ -18,12 +18,14 @@ use zledger_storage::{
 use zledger_types::encoding::Format;
 use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
 
+use crate::cluster_id::ClusterId;
 use crate::commit_record::load_commit_index;
 use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::node::StoredMarker;
+use crate::rejoin_record::keep_earlier_retained_log;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -32,6 +34,7 @@ use crate::{Health, ReplicaConfig};
 pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
+    UnreadableIdentity,
 }
 
 impl Suspension {
@@ -39,6 +42,7 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
+            Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -53,10 +57,19 @@ impl Suspension {
         }
     }
 
+    /// Returns the index that a candidate must have reached to be elected without this replica.
+    pub fn get_commit_index(&self) -> Option<u64> {
+        match self {
+            Self::Repair(repair) => Some(repair.get_salvage().get_hard_state().commit_index),
+            Self::UnreadableIdentity => Some(0),
+            Self::Quarantine(_) => None,
+        }
+    }
+
     pub fn into_repair(self) -> Option<Box<LogRepair>> {
         match self {
             Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) => None,
+            Self::Quarantine(_) | Self::UnreadableIdentity => None,
         }
     }
 }
@@ -91,6 +104,10 @@ pub(crate) fn recover_state(
         tracing::error!(quarantine.cause, "the replica is quarantined");
         return suspend(Suspension::Quarantine(quarantine));
     }
+    if health.is_identity_unreadable() {
+        return suspend(Suspension::UnreadableIdentity);
+    }
+    keep_earlier_retained_log(health)?;
     if identity.needs_rebuild {
         remove_derived(&*config.disk, health)?;
     }
@@ -120,14 +137,25 @@ pub(crate) fn recover_state(
 fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspension> {
     let (last_index, has_lost_tail) = (salvage.get_last_index(), salvage.has_lost_tail());
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
-    Ok(Suspension::Repair(Box::new(LogRepair::begin(salvage, config.settings.log)?)))
+    let find_term =
+        |index| Ok(salvage.find_intact_entry(index).filter(|it| it.0 == index).map(|it| it.1));
+    // The marker records the last vote and the last entry that the replica has acknowledged.
+    let has_all_acknowledged = match decode_marker(config) {
+        Some(marker) => marker.0.is_covered_by(salvage.get_hard_state(), find_term)?,
+        None => false,
+    };
+    let mut repair = LogRepair::begin(salvage, config.settings.log)?;
+    if has_all_acknowledged {
+        repair.confirm_tail();
+    }
+    Ok(Suspension::Repair(Box::new(repair)))
 }
 
 /// Also stores that the replica is behind, because a reboot erases the marker that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
-        // The marker is from before the format: of an earlier cluster, or of this one.
-        if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
+        // Only the other voters can tell a new cluster from a member that was formatted by mistake.
+        if std::mem::take(&mut identity.is_unused) {
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
@@ -137,7 +165,7 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     if let Some(damage) = writer.get_restored_damage() {
         health.count_damage(damage.to_owned())?;
     }
-    detect_lost_tail(&*config.disk, log.get_last_index(), health)?;
+    detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
     let origin = health.get_identity().origin;
     let state = open_state(config, health, config.disk.clone(), (writer, log), origin)?;
     if state.consensus.get_trust() == Trust::Behind && origin == DiskOrigin::Existing {
@@ -146,19 +174,32 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     Ok(state)
 }
 
-/// Marks the replica as behind if its log once reached beyond `last_index`.
-fn detect_lost_tail(disk: &dyn Disk, last_index: u64, health: &Health) -> io::Result<()> {
-    let commit_index = load_commit_index(disk);
-    if commit_index <= last_index {
-        return Ok(());
-    }
-    if health.get_identity().origin != DiskOrigin::RolledBack {
-        health.count_damage(format!(
+/// Marks the replica as behind if its log once reached further.
+fn detect_lost_tail(log: &LogReader, stored_commit_index: u64, health: &Health) -> io::Result<()> {
+    let (last_index, commit_index) = (log.get_last_index(), load_commit_index(&*health.disk));
+    let origin = health.get_identity().origin;
+    // Such a directory is behind anyway, and the host's record is of the one that it replaced.
+    let is_formatted = origin == DiskOrigin::Reformatted
+        || (origin == DiskOrigin::Replaced && stored_commit_index == 0);
+    let creation_time_ms = ClusterId::load_stored_time(&*health.disk);
+    let cause = match health.host_record.get_entry() {
+        _ if origin == DiskOrigin::RolledBack => return Ok(()),
+        _ if commit_index > last_index => format!(
             "the log ends at index {last_index}, but had committed entries up to {commit_index}"
-        ))?;
-        health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
-    }
-    Ok(())
+        ),
+        Some(entry)
+            if !is_formatted && entry.is_after_log(log, last_index, creation_time_ms)? =>
+        {
+            format!(
+                "the data directory is an older copy: its log ends at index {last_index}, but the \
+                 record beside the signing key has the committed index {} of term {}",
+                entry.index, entry.term
+            )
+        }
+        _ => return Ok(()),
+    };
+    health.count_damage(cause)?;
+    health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)
 }
 
 fn open_state(

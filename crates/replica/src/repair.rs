@@ -7,11 +7,13 @@
 //! the intact entry after the gap, by Raft's log matching property.
 //!
 //! A read error may be transient, and affect every replica. So a repair that no peer helps repeats
-//! the failed read, and starts over once it succeeds.
+//! the failed read, and starts over once it succeeds. The same [wait](crate::read_wait) applies to an
+//! unreadable identity.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
@@ -20,14 +22,12 @@ use zledger_types::ProtocolVersion;
 
 use crate::context::Context;
 use crate::message::find_entry_version;
+use crate::read_wait::ReadWait;
 use crate::{PeerMessage, Ports};
 
 const MAX_REPLY_BYTES: u64 = 512 << 10;
 /// The next peer is asked after this long. A late reply is still used.
 const REQUEST_TIMEOUT_US: u64 = 50_000;
-const READ_RETRY_INTERVAL_US: u64 = 1_000_000;
-/// Without a leader, an unreadable end of the log counts as lost after this long.
-const UNREADABLE_TAIL_TIMEOUT_US: u64 = 60_000_000;
 
 /// A message about a gap in a log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,14 @@ pub struct Gap {
     next_term: u64,
 }
 
+impl Gap {
+    /// Stands for whatever follows `last_index`. No entry has term 0, so no peer fills this gap, but
+    /// the replies show whether the region continues.
+    fn create_unknown_end(last_index: u64) -> Self {
+        Self { indexes: last_index + 1..last_index + 2, next_term: 0 }
+    }
+}
+
 /// What one replica has of a [`Gap`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
@@ -84,9 +92,8 @@ pub(crate) struct RepairHost {
     known_terms: Vec<TermEnds>,
     peer: u8,
     request_timeout_at_us: u64,
-    next_read_retry_us: u64,
-    /// The end of the wait for an unreadable end of the log, once it has begun.
-    tail_timeout_at_us: Option<u64>,
+    /// Present once a gap is reached, if the device has failed a read.
+    read_wait: Option<ReadWait>,
 }
 
 impl RepairHost {
@@ -98,8 +105,7 @@ impl RepairHost {
             lacking_peers: BTreeSet::new(),
             peer: 0,
             request_timeout_at_us: 0,
-            next_read_retry_us: 0,
-            tail_timeout_at_us: None,
+            read_wait: None,
         }
     }
 
@@ -125,7 +131,7 @@ impl RepairHost {
                 self.answer_request(from, gap, context, ports)
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
-                self.handle_reply(from, &gap, reply, context)
+                self.handle_reply(from, &gap, reply, context, ports)
             }
             RepairMessage::Terms(mut terms) => {
                 terms.retain(|ends| !self.known_terms.contains(ends));
@@ -180,47 +186,42 @@ impl RepairHost {
     /// Returns the time of the next call. Fails with `Interrupted` when the repair is finished, or
     /// must start over.
     pub fn poll(&mut self, context: &Context, ports: &impl Ports) -> io::Result<Option<u64>> {
-        let Some(repair) = &mut self.repair else { return Ok(None) };
-        let now_us = ports.now().monotonic_us;
-        let gap = match repair.run_step()? {
-            RepairStep::Copied => return Ok(Some(now_us)),
-            RepairStep::Complete => {
-                let salvage = repair.get_salvage();
-                let is_behind = salvage.has_lost_tail();
-                let timeout_at_us =
-                    *self.tail_timeout_at_us.get_or_insert(now_us + UNREADABLE_TAIL_TIMEOUT_US);
-                if !is_behind || !salvage.has_read_error() || now_us >= timeout_at_us {
-                    return self.finish_repair(is_behind, context).map(|()| None);
-                }
-                // No entry has term 0, so no peer fills this gap, and a leader's reply ends it.
-                let next_index = salvage.get_last_index() + 1;
-                Gap { indexes: next_index..next_index + 1, next_term: 0 }
+        let (health, now_us) = (&context.health, ports.now().monotonic_us);
+        let (gap, has_read_error) = match &mut self.repair {
+            // A quarantined replica has no commit index, and gives up nothing.
+            None if health.is_identity_unreadable() && context.repair_commit_index.is_some() => {
+                (Gap::create_unknown_end(0), true)
             }
-            RepairStep::Missing { indexes, next_term } => Gap { indexes, next_term },
+            None => return Ok(None),
+            Some(repair) => {
+                let (step, salvage) = (repair.run_step()?, repair.get_salvage());
+                let (is_behind, has_read_error) =
+                    (salvage.has_lost_tail(), salvage.has_read_error());
+                let gap = match step {
+                    RepairStep::Copied => return Ok(Some(now_us)),
+                    RepairStep::Missing { indexes, next_term } => Gap { indexes, next_term },
+                    RepairStep::Complete if is_behind && has_read_error => {
+                        Gap::create_unknown_end(salvage.get_last_index())
+                    }
+                    RepairStep::Complete => {
+                        return self.finish_repair(is_behind, context).map(|()| None);
+                    }
+                };
+                (gap, has_read_error)
+            }
         };
+        if gap.next_term == 0 && health.must_give_up_read.load(Ordering::Relaxed) {
+            return self.finish_repair(true, context).map(|()| None);
+        }
         if self.gap.as_ref() != Some(&gap) {
-            let reason = match self.tail_timeout_at_us {
-                None => format!("the repair of its log: entries {:?} from a peer", gap.indexes),
-                Some(_) => format!(
-                    "the repair of its log: a successful read from entry {} on, or a leader, for \
-                     at most {} s",
-                    gap.indexes.start,
-                    UNREADABLE_TAIL_TIMEOUT_US / 1_000_000
-                ),
-            };
-            self.next_read_retry_us = now_us + READ_RETRY_INTERVAL_US;
-            *context.suspension_reason.lock() = Some(reason);
+            let timeout_ms = context.settings.election_timeout_ms;
+            self.read_wait = has_read_error.then(|| ReadWait::new(now_us, timeout_ms));
+            health.is_waiting_for_read.store(gap.next_term == 0, Ordering::Relaxed);
+            *context.suspension_reason.lock() = Some(self.describe_wait(&gap));
             self.lacking_peers.clear();
         } else if now_us >= self.request_timeout_at_us {
             self.peer = self.peer.wrapping_add(1);
-            if now_us >= self.next_read_retry_us {
-                if repair.get_salvage().retry_failed_read() {
-                    self.repair = None;
-                    let message = "the log is readable again, and its repair starts over";
-                    return Err(io::Error::new(io::ErrorKind::Interrupted, message));
-                }
-                self.next_read_retry_us = ports.now().monotonic_us + READ_RETRY_INTERVAL_US;
-            }
+            self.retry_read(context, ports)?;
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
@@ -241,14 +242,40 @@ impl RepairHost {
         Ok(Some(self.request_timeout_at_us))
     }
 
+    fn describe_wait(&self, gap: &Gap) -> String {
+        let subject = match (&self.repair, gap.next_term) {
+            (None, _) => "a successful read of its identity".to_owned(),
+            (Some(_), 0) => format!(
+                "the repair of its log: a successful read from entry {} on",
+                gap.indexes.start
+            ),
+            _ => return format!("the repair of its log: entries {:?} from a peer", gap.indexes),
+        };
+        format!("{subject}, or a leader that commits without it (docs/storage.md, Read errors)")
+    }
+
+    /// Fails with `Interrupted` if a read that has failed now succeeds.
+    fn retry_read(&mut self, context: &Context, ports: &impl Ports) -> io::Result<()> {
+        let read = |attempt_count| match &self.repair {
+            Some(repair) => repair.get_salvage().retry_failed_reads(attempt_count),
+            None => context.health.retry_identity_read(&context.signer),
+        };
+        let get_time_us = || ports.now().monotonic_us;
+        if !self.read_wait.as_mut().is_some_and(|wait| wait.retry_read(get_time_us, read)) {
+            return Ok(());
+        }
+        (self.repair, self.gap) = (None, None);
+        Err(io::Error::new(io::ErrorKind::Interrupted, "the data directory is readable again"))
+    }
+
     fn handle_reply(
         &mut self,
         from: u8,
         gap: &Gap,
         reply: Reply,
         context: &Context,
+        ports: &impl Ports,
     ) -> io::Result<()> {
-        let Some(repair) = &mut self.repair else { return Ok(()) };
         let Reply {
             mut entries,
             commit_index,
@@ -257,14 +284,17 @@ impl RepairHost {
             is_proven_without_leader,
             voters,
         } = reply;
-        let own_commit_index = repair.get_salvage().get_hard_state().commit_index;
+        let own_commit_index = context.repair_commit_index.unwrap_or(0);
         // A region that has lost history continues in later terms, and lacks entries that are
         // committed here. Its logs must neither fill nor shorten this one.
         let is_next_committed = gap.indexes.end <= own_commit_index;
         entries.retain(|entry| entry.term <= gap.next_term);
         entries.retain(|entry| has_next_entry || entry.index <= commit_index.min(own_commit_index));
         let expected_indexes = gap.indexes.clone().take(entries.len());
-        if !entries.is_empty() && entries.iter().map(|entry| entry.index).eq(expected_indexes) {
+        if let Some(repair) = &mut self.repair
+            && !entries.is_empty()
+            && entries.iter().map(|entry| entry.index).eq(expected_indexes)
+        {
             (self.gap, self.peer) = (None, from);
             context.peers_lacking_gap.lock().clear();
             return repair.append_missing(&entries);
@@ -275,7 +305,10 @@ impl RepairHost {
         if is_leader && !has_next_entry && gap.indexes.start > own_commit_index {
             // The entries after the gap were not committed when that leader was elected, and may
             // exist nowhere else. The replica gives them up, and rejoins as one that is behind.
-            self.finish_repair(true, context)
+            let now_us = ports.now().monotonic_us;
+            let is_decided =
+                self.read_wait.as_mut().is_none_or(|it| it.observe_leader(commit_index, now_us));
+            if is_decided { self.finish_repair(true, context) } else { Ok(()) }
         } else if is_proven_without_leader && !has_next_entry && !is_next_committed {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
@@ -289,7 +322,11 @@ impl RepairHost {
     }
 
     fn finish_repair(&mut self, is_behind: bool, context: &Context) -> io::Result<()> {
-        let Some(mut repair) = self.repair.take() else { return Ok(()) };
+        self.gap = None;
+        let Some(mut repair) = self.repair.take() else {
+            context.health.give_up_identity()?;
+            return Err(io::Error::new(io::ErrorKind::Interrupted, "the identity is replaced"));
+        };
         if is_behind {
             context.health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
         }

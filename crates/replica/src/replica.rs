@@ -19,8 +19,8 @@ use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallHost, Executor, GatewayHost, Health, LogHost, Maintenance, MirrorHost, Node, Ports,
-    Preallocation, Service, Settings,
+    CallHost, Executor, GatewayHost, Health, KeyDirectory, LogHost, Maintenance, MirrorHost, Node,
+    Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -33,6 +33,8 @@ pub struct ReplicaConfig {
     pub settings: Settings,
     /// The formatted data directory.
     pub disk: Arc<dyn Disk>,
+    /// Holds a second commit index, which shows a rollback of `disk`.
+    pub key_directory: KeyDirectory,
     /// The last value passed to [`Ports::store_marker`], if it survived.
     pub marker: Option<Vec<u8>>,
     /// The region's last member set that the host recorded outside the data directory.
@@ -66,6 +68,7 @@ impl<P: Ports> Replica<P> {
         let (state, suspension) = recover_state(&config, &health)?;
         let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
+        let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
         let repair = suspension.and_then(Suspension::into_repair);
         let cluster_id = ClusterId::load(&*config.disk);
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
@@ -90,8 +93,7 @@ impl<P: Ports> Replica<P> {
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
-            repair_commit_index: (repair.as_ref())
-                .map(|it| it.get_salvage().get_hard_state().commit_index),
+            repair_commit_index,
             peers_lacking_gap: Mutex::default(),
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),

@@ -60,7 +60,15 @@ pub(crate) fn find_restore_height(
 ) -> io::Result<u64> {
     let checkpoint = view.global.latest_checkpoint.as_ref();
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
-    let mut last_height = leadership.start_height;
+    find_loss_height(log, covered_height, leadership.start_height)
+}
+
+/// Like [`find_restore_height`], among the entries above `covered_height` and up to `last_height`.
+pub(crate) fn find_loss_height(
+    log: &impl LogSource,
+    covered_height: u64,
+    mut last_height: u64,
+) -> io::Result<u64> {
     while last_height > covered_height {
         let first_height = find_term_start(log, covered_height, last_height)?;
         if first_height == covered_height {

@@ -14,12 +14,12 @@ use tokio::sync::{oneshot, watch};
 use zledger_config::{ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
-use zledger_storage::Disk;
+use zledger_storage::{Disk, is_read_error};
 use zledger_types::{Genesis, MemberSet, Membership, Signer};
 use zledger_wan::Wan;
 
 use crate::authenticator::Authenticator;
-use crate::directory::{open_disk, restrict_directory};
+use crate::directory::{open_disk, open_key_directory, restrict_directory};
 use crate::marker::MarkerFile;
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
 use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
@@ -30,6 +30,7 @@ use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
 
 /// Bounds the rate of restarts if a failure repeats.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
+const READ_ERROR_DELAY: Duration = Duration::from_secs(1);
 /// A replica whose disk was full restarts once this much is free: room for a few log segments.
 const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
 /// It also restarts after this many delays, because a start frees unfinished and unlinked files.
@@ -131,12 +132,18 @@ impl Process<'_> {
             signer: self.signer.clone(),
             settings: build_settings(self.config),
             disk: self.disk.clone(),
+            key_directory: open_key_directory(self.config),
             marker,
             recorded_set,
             incarnation: rand::random(),
         };
         Replica::open(config, ports).map_err(|error| {
             let recovery = match Recovery::choose(&error) {
+                // The device fails reads of what the start has just written, perhaps only for now.
+                Recovery::Reopen if is_read_error(&error) => {
+                    std::thread::sleep(READ_ERROR_DELAY);
+                    Recovery::Reopen
+                }
                 // A start repairs whatever damage it can, so another one helps only with more space.
                 Recovery::Reopen => Recovery::Stop,
                 recovery => recovery,

@@ -25,6 +25,7 @@ impl World {
             if let Some(status) = status.filter(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
+                && machine.disk_fault != Some(Fault::FailReads)
             {
                 machine.attested_height.get_mut().take_if(|height| status.height > *height);
                 machine.trust = Trust::Proven;
@@ -89,6 +90,36 @@ impl World {
             let fault = self.random.choose_item(&[Fault::FailSync, Fault::StorageFull]);
             self.machines[address].set_disk_fault(Some(fault));
             self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
+        }
+    }
+
+    pub fn inject_key_disk_error(&mut self, address: Address, until_us: u64) {
+        let fault =
+            self.random.choose_item(&[Fault::FailAfter(0), Fault::FailSync, Fault::FailReads]);
+        let machine = &mut self.machines[address];
+        machine.key_disk.set_fault(Some(fault));
+        (machine.has_key_disk_fault, machine.has_reported_fault) = (true, true);
+        self.coverage.count(Counter::KeyDiskError);
+        self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
+    }
+
+    /// Any number of replicas may be affected. Those that the region does not need give up their
+    /// data, so each counts as behind until it is ready again.
+    pub fn inject_read_errors(&mut self, targets: &[Address], until_us: u64) {
+        let region = targets[0].region;
+        let is_proven = |address| self.machines[address].trust == Trust::Proven;
+        if !self.are_disks_intact(region) || !self.list_replicas(region).all(is_proven) {
+            return;
+        }
+        self.coverage.count(Counter::ReadErrors);
+        for &address in targets {
+            let machine = &mut self.machines[address];
+            machine.set_disk_fault(Some(Fault::FailReads));
+            (machine.trust, machine.has_reported_fault) = (Trust::Behind, true);
+            self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
+        }
+        if self.random.draw_bool(0.5) {
+            self.restart_processes(targets);
         }
     }
 
@@ -165,14 +196,20 @@ impl World {
             return false;
         };
         tracing::info!(%address, "restored a disk");
+        let restores_marker = self.planted.bug == Some(PlantedBug::VoteWithRestoredDisk);
+        let restores_key_disk = restores_marker || self.random.draw_bool(0.5);
         let machine = &mut self.machines[address];
         machine.disk = backup.disk;
-        if self.planted.bug == Some(PlantedBug::VoteWithRestoredDisk) {
+        if restores_marker {
             machine.ports.0.marker.replace(backup.marker);
         }
+        match restores_key_disk {
+            true => (machine.key_disk, machine.has_key_disk_fault) = (backup.key_disk, true),
+            false => machine.has_reported_fault = true,
+        }
         self.coverage.count(Counter::DiskRestore);
-        self.coverage
-            .count_if(machine.ports.0.marker.borrow().is_none(), Counter::UndetectedRestore);
+        let is_undetected = restores_key_disk && machine.ports.0.marker.borrow().is_none();
+        self.coverage.count_if(is_undetected, Counter::UndetectedRestore);
         true
     }
 

@@ -4,6 +4,7 @@
 //! disks have rejoined.
 
 use zledger_consensus::Trust;
+use zledger_storage::MemoryDisk;
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
@@ -61,6 +62,8 @@ impl World {
         for (address, disk) in restored.into_iter().zip([first, second]) {
             let machine = &mut self.machines[address];
             (machine.disk, machine.trust) = (disk, Trust::Behind);
+            // Whole machines are restored, so no commit index shows the rollback.
+            (machine.key_disk, machine.has_key_disk_fault) = (MemoryDisk::new(), true);
         }
     }
 
@@ -71,7 +74,7 @@ impl World {
         behind_count > self.scenario.settings.tolerated_rollbacks.into()
     }
 
-    fn are_disks_intact(&self, region: RegionId) -> bool {
+    pub fn are_disks_intact(&self, region: RegionId) -> bool {
         self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
             machine.trust != Trust::Behind
                 && machine.disk_fault.is_none()

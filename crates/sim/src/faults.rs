@@ -20,10 +20,13 @@ pub(crate) enum FaultKind {
     PowerLoss,
     RegionPowerLoss,
     DiskError,
+    KeyDiskError,
+    ReadErrors,
     BitFlip,
     Restore,
     RollbackElection,
     DoubleRollback,
+    RegionRollback,
     Wipe,
     Pause,
     Stall,
@@ -45,10 +48,13 @@ impl FaultKind {
         (Self::PowerLoss, 4),
         (Self::RegionPowerLoss, 2),
         (Self::DiskError, 2),
+        (Self::KeyDiskError, 1),
+        (Self::ReadErrors, 2),
         (Self::BitFlip, 4),
         (Self::Restore, 3),
         (Self::RollbackElection, 2),
         (Self::DoubleRollback, 3),
+        (Self::RegionRollback, 2),
         (Self::Wipe, 2),
         (Self::Pause, 3),
         (Self::Stall, 4),
@@ -78,6 +84,8 @@ pub(crate) enum FaultStep {
     /// Restores the first replica, and leaves it alone with the others, which are stale.
     ElectWithRollback(Address, Vec<Address>),
     RestoreTwoDisks([Address; 2]),
+    RollBackRegion(RegionId),
+    RemountRegion(RegionId),
     RestoreRegion(RestoreStep),
     BeginOutage,
     /// Sends an operator's command about members, and schedules the next.
@@ -114,6 +122,8 @@ impl World {
                 self.elect_with_rollback(address, &stale)
             }
             FaultStep::RestoreTwoDisks(restored) => self.restore_two_disks(restored),
+            FaultStep::RollBackRegion(region) => self.roll_back_region(region),
+            FaultStep::RemountRegion(region) => self.remount_region(region),
             FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::RestoreRegion(step) => self.run_restore_step(step),
@@ -181,6 +191,11 @@ impl World {
                 self.coverage.count_if(is_injected, Counter::RegionPowerLoss);
             }
             FaultKind::DiskError => self.inject_disk_error(address, until_us),
+            FaultKind::KeyDiskError => self.inject_key_disk_error(address, until_us),
+            FaultKind::ReadErrors => {
+                let targets = self.draw_subset(address);
+                self.inject_read_errors(&targets, until_us);
+            }
             FaultKind::BitFlip => self.corrupt_disk(address),
             FaultKind::Restore => {
                 self.machines[address].save_backup();
@@ -188,6 +203,7 @@ impl World {
             }
             FaultKind::RollbackElection => self.prepare_rollback_election(region),
             FaultKind::DoubleRollback => self.prepare_double_rollback(region),
+            FaultKind::RegionRollback => self.prepare_region_rollback(region, until_us),
             FaultKind::Wipe => self.wipe_disk(address),
             FaultKind::Pause | FaultKind::Stall => self.suspend_process(kind, address, until_us),
             FaultKind::Shedding => {

@@ -29,6 +29,7 @@ mod planted;
 mod process;
 mod random;
 mod region_restore;
+mod region_rollback;
 mod scenario;
 mod upgrade;
 mod wan;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use zledger_consensus::Trust;
-use zledger_replica::{DiskOrigin, Recovery, ReplicaConfig, format_directory};
+use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, ReplicaConfig, format_directory};
 use zledger_storage::{Disk, Fault, MemoryDisk};
 use zledger_types::{Now, RegionId, Signer};
 
@@ -31,9 +31,10 @@ impl fmt::Display for Address {
     }
 }
 
-/// A copy of a machine's disk, and its marker at that time.
+/// A copy of a machine's disks, and its marker at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
+    pub key_disk: MemoryDisk,
     pub marker: Option<Vec<u8>>,
 }
 
@@ -41,6 +42,10 @@ pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
+    /// The directory of the signing key, which has a second commit index.
+    pub key_disk: MemoryDisk,
+    /// Whether that directory has ever failed, or was rolled back.
+    pub has_key_disk_fault: bool,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
@@ -48,11 +53,18 @@ pub(crate) struct Machine {
     pub has_corrupt_log: bool,
     /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
     has_destroyed_sector: bool,
+    /// Whether reads or the key's directory have ever failed, or the data directory was rolled back
+    /// without that one. The replica reports each.
+    pub has_reported_fault: bool,
     /// The executed height at the operator's last attestation, until the replica is ready above it.
     pub attested_height: std::cell::Cell<Option<u64>>,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
+    /// A copy that is restored together with every other machine's, unless the power fails first.
+    pub old_disk: Option<MemoryDisk>,
+    /// The current data directory while that copy is mounted.
+    pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
     pub trust: Trust,
     /// Whether the machine stays down until the permanent faults end.
@@ -71,6 +83,8 @@ impl Machine {
             keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
+            key_disk: MemoryDisk::new(),
+            has_reported_fault: false,
             disk_fault: None,
             has_flipped_bit: false,
             has_destroyed_sector: false,
@@ -78,6 +92,9 @@ impl Machine {
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
+            old_disk: None,
+            unmounted_disk: None,
+            has_key_disk_fault: false,
             trust: Trust::Unverified,
             is_retired: false,
             may_be_removed: false,
@@ -100,10 +117,13 @@ impl Machine {
     pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
         self.disk_fault = fault;
         self.disk.set_fault(fault);
+        if fault.is_none() {
+            self.key_disk.set_fault(None);
+        }
     }
 
     pub fn has_damaged_file(&self) -> bool {
-        self.has_flipped_bit || self.has_destroyed_sector
+        self.has_flipped_bit || self.has_destroyed_sector || self.has_reported_fault
     }
 
     pub fn has_failed_process(&self) -> bool {
@@ -112,7 +132,11 @@ impl Machine {
 
     pub fn save_backup(&mut self) {
         let marker = self.ports.0.marker.borrow().clone();
-        self.backup = Some(Backup { disk: self.disk.deep_copy(), marker });
+        self.backup = Some(Backup {
+            disk: self.disk.deep_copy(),
+            key_disk: self.key_disk.deep_copy(),
+            marker,
+        });
     }
 
     pub fn set_clocks(&self, now_us: u64) {
@@ -152,6 +176,7 @@ impl World {
             signer: machine.signer.clone(),
             settings: self.scenario.settings.clone(),
             recorded_set: None,
+            key_directory: KeyDirectory::new(machine.key_disk.clone()),
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
@@ -198,6 +223,11 @@ impl World {
             machine.has_destroyed_sector = true;
         }
         machine.disk.crash(seed);
+        if seed.is_multiple_of(8) {
+            machine.key_disk.destroy_unsynced_sectors(seed, 1);
+        }
+        machine.key_disk.crash(seed);
+        machine.old_disk = None;
         machine.ports.0.marker.take();
         machine.booted_at_us = self.now_us;
         machine.ports.0.reboot_count.update(|it| it + 1);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, Trust};
-use zledger_replica::{RestoreScope, create_restore_entry, restore_directory};
+use zledger_replica::{RestoreScope, create_restore_entry, remove_host_record, restore_directory};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Control, RegionId};
 
@@ -106,7 +106,10 @@ impl World {
             let machine = &mut self.machines[address];
             (machine.disk, machine.trust) = (MemoryDisk::new(), Trust::Unverified);
             (machine.backup, machine.double_rollback_disk) = (None, None);
+            machine.unmounted_disk = None;
             (machine.has_corrupt_log, machine.is_retired) = (false, true);
+            remove_host_record(&machine.key_disk, &machine.signer)
+                .expect("a power cut ends faults");
             let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
             let (pages, secret) = (std::iter::once(Ok(entries.to_vec())), self.random.draw_bytes());
             restore_directory(

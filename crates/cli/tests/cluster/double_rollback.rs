@@ -155,10 +155,8 @@ async fn check_grown_region(is_formatted: bool) {
     assert_eq!(cluster.get_balances(PAYER).await, (0, 0));
 }
 
-/// A known issue: no other disk or region has seen the lost blocks.
-#[tokio::test]
-#[should_panic(expected = "the settled transfer is lost")]
-async fn rollback_of_every_disk_loses_no_transfer() {
+/// Settles a transfer after every data directory of a lone region was saved.
+async fn settle_after_saving_disks() -> TestCluster {
     let cluster = TestCluster::start(&["sg"], 3).await;
     cluster.open_account(PAYER, BALANCE).await;
     cluster.open_account("sg:1:2", 0).await;
@@ -166,6 +164,60 @@ async fn rollback_of_every_disk_loses_no_transfer() {
         cluster.controller.save_disk(&replica).await.unwrap();
     }
     cluster.settle_transfer(PAYER, "sg:1:2", BALANCE).await;
+    cluster
+}
+
+/// Returns the commit index beside the signing key of `replica`, or 0.
+fn read_recorded_index(cluster: &TestCluster, replica: &ReplicaName) -> u64 {
+    let directory = cluster.load_config(replica).signing_key.with_file_name(".");
+    let mut paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_string_lossy().contains("commit-index-"));
+    let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
+    bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
+}
+
+#[tokio::test]
+async fn rollback_of_every_disk_loses_no_transfer() {
+    let cluster = settle_after_saving_disks().await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("every host has recorded the transfer's commit", async || {
+        replicas.iter().all(|replica| read_recorded_index(&cluster, replica) >= height)
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    let directories =
+        Vec::from_iter(replicas.iter().map(|it| cluster.load_config(it).data_directory));
+    for (replica, directory) in replicas.iter().zip(&directories) {
+        std::fs::rename(directory, directory.with_extension("current")).unwrap();
+        cluster.remove_marker(replica);
+        cluster.controller.restore_disk(replica).await.unwrap();
+    }
+    for replica in &replicas {
+        let status = wait_for_value("all three are behind", async || {
+            let status = cluster.get_replica_status(replica).await?;
+            status.waiting_for.as_ref()?.contains("3 behind").then_some(status)
+        })
+        .await;
+        assert!(status.storage.last_damage.unwrap().contains("older copy"));
+        assert_eq!(status.storage.is_key_on_data_volume, Some(true));
+    }
+
+    cluster.kill_replicas(&replicas).await;
+    for (replica, directory) in replicas.iter().zip(&directories) {
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::rename(directory.with_extension("current"), directory).unwrap();
+        cluster.remove_marker(replica);
+    }
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances(PAYER).await, (0, 0), "the settled transfer is lost");
+}
+
+/// Outside the fault model: no other disk or region has seen the lost blocks.
+#[tokio::test]
+#[should_panic(expected = "the settled transfer is lost")]
+async fn rollback_of_every_whole_machine_loses_no_transfer() {
+    let cluster = settle_after_saving_disks().await;
     cluster.controller.restore_region("sg").await.unwrap();
     assert_eq!(cluster.get_balances(PAYER).await, (0, 0), "the settled transfer is lost");
 }

@@ -105,6 +105,17 @@ async fn region_of_any_size_gets_the_warning_about_power_cuts() {
         "{warnings}"
     );
     assert!(warnings.contains("region fra"), "{warnings}");
+    assert!(!warnings.contains("has one replica"), "{warnings}");
+}
+
+#[tokio::test]
+async fn region_of_one_replica_gets_the_warning_about_its_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let region = "[[region]]\nname = \"solo\"\nbanks = [99]\nhosts = [\"10.9.0.1:7100\"]\n";
+    let output = run_init(directory.path(), &format!("{}\n{region}", get_example())).await;
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{warnings}");
+    assert!(warnings.contains("region solo has one replica"), "{warnings}");
 }
 
 #[tokio::test]

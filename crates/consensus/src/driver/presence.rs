@@ -71,7 +71,7 @@ impl<L: LogSource> Consensus<L> {
         if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
             self.unannounced_members = self.unannounced_members.without(member);
             if self.unannounced_members.count_members() == 0 {
-                self.rejoin.mark_proven();
+                self.rejoin.mark_group_new();
             }
         }
     }

@@ -129,6 +129,8 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         damage_count: storage.damage_count,
         last_damage: storage.last_damage,
         damage_age_ms: storage.damage_age_ms,
+        is_key_on_data_volume: Some(storage.is_key_on_data_volume),
+        commit_record_error: storage.commit_record_error,
         quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
     }
 }

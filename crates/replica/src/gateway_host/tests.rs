@@ -5,7 +5,7 @@ use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
 
 use super::*;
-use crate::{DiskOrigin, Effect, Replica, ReplicaConfig, Settings, format_directory};
+use crate::{DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory};
 
 #[derive(Clone, Default)]
 struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);
@@ -44,6 +44,7 @@ fn open_host(ports: &RecordingPorts) -> GatewayHost {
         signer,
         settings,
         disk,
+        key_directory: KeyDirectory::new(MemoryDisk::new()),
         marker: None,
         recorded_set: None,
         incarnation: 1,

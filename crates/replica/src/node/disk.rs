@@ -2,18 +2,21 @@
 
 use std::io;
 
+use zledger_consensus::Trust;
 use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 
 use super::{Node, NodeMessage};
 use crate::Ports;
 use crate::context::Context;
 use crate::health::create_quarantine_error;
+use crate::rejoin_record::{record_creation, record_rejoin};
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
 
 #[derive(Default)]
 pub(super) struct DiskState {
+    has_stored_creation: bool,
     has_stored_proof: bool,
     next_attestation_us: u64,
 }
@@ -31,10 +34,15 @@ impl Node {
             );
             return Err(create_quarantine_error(QuarantineKind::Divergence, cause));
         }
+        if self.consensus.get_trust() == Trust::Unverified
+            && !std::mem::replace(&mut self.disk.has_stored_creation, true)
+        {
+            record_creation(health)?;
+        }
         if self.consensus.has_lasting_proof()
             && !std::mem::replace(&mut self.disk.has_stored_proof, true)
         {
-            health.record_rejoin(status.durable_index)?;
+            record_rejoin(&self.context, status.durable_index)?;
         }
         let now_us = ports.now().monotonic_us;
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {

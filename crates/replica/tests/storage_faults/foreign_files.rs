@@ -187,6 +187,7 @@ fn each_derived_file_of_an_earlier_cluster_is_rebuilt() {
     region.create_cluster(300);
     region.cut_power(0, 0);
     let current = region.machines[0].disk.deep_copy();
+    let key_disk = region.machines[0].key_disk.deep_copy();
     for prefixes in [
         &["derived-blocks.tree"][..],
         &["derived-blocks"],
@@ -198,7 +199,8 @@ fn each_derived_file_of_an_earlier_cluster_is_rebuilt() {
         let disk = current.deep_copy();
         prefixes.iter().for_each(|prefix| copy_files(&earlier, &disk, prefix));
         region.cut_power(0, 0);
-        region.machines[0].disk = disk;
+        // Each round starts from the same state of the whole machine.
+        (region.machines[0].disk, region.machines[0].key_disk) = (disk, key_disk.deep_copy());
         assert_rebuilt(&mut region, &format!("{prefixes:?}"));
     }
 }
@@ -307,15 +309,16 @@ fn zeroed_end_of_the_log_makes_the_replica_behind() {
     }
 }
 
-/// The power cut also drops the unsynced commit index, so nothing on the disk shows the batch.
+/// The power cut also drops both unsynced commit indexes, so nothing on the host shows the batch.
 #[test]
 #[should_panic(expected = "the only voter serves without its last batch")]
 fn zeroed_last_batch_of_the_only_voter_is_detected() {
     let mut region = Region::create(1, 0);
     let disk = region.machines[0].disk.clone();
-    let earlier = disk.deep_copy();
+    let (earlier, key_disk) = (disk.deep_copy(), region.machines[0].key_disk.deep_copy());
     region.send_transfers(1);
     region.cut_power(0, 0);
+    region.machines[0].key_disk = key_disk;
     ["log-", "commit-index"].iter().for_each(|prefix| copy_files(&earlier, &disk, prefix));
     region.start(0);
     region.run_for(15_000);

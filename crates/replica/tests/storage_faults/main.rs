@@ -3,6 +3,7 @@
 mod damage;
 mod devices;
 mod foreign_files;
+mod host_record;
 mod limits;
 mod log_pages;
 mod members;
@@ -11,6 +12,7 @@ mod old_blocks;
 mod other_cluster;
 mod preconditions;
 mod quarantine;
+mod read_errors;
 mod region;
 mod rejoin;
 mod repair;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    Actor, DiskOrigin, Effect, GatewayInput, Leadership, NodeInput, Ports, Recovery, Replica,
-    ReplicaConfig, Service, Settings, format_directory,
+    Actor, DiskOrigin, Effect, GatewayInput, KeyDirectory, Leadership, NodeInput, Ports, Recovery,
+    Replica, ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::{
@@ -81,6 +81,8 @@ impl Ports for TestPorts {
 
 pub struct Machine {
     pub disk: MemoryDisk,
+    /// The directory of the signing key.
+    pub key_disk: MemoryDisk,
     pub ports: TestPorts,
     pub signer: Arc<Signer>,
     pub replica: Option<Replica<TestPorts>>,
@@ -140,6 +142,7 @@ impl Region {
         let now_us = Rc::<Cell<u64>>::default();
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),
+            key_disk: MemoryDisk::new(),
             ports: TestPorts { now_us: now_us.clone(), ..TestPorts::default() },
             signer: Arc::new(Signer {
                 ledger: genesis.id(),
@@ -204,6 +207,7 @@ impl Region {
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
             marker: machine.ports.marker.borrow().clone(),
+            key_directory: KeyDirectory::new(machine.key_disk.clone()),
             recorded_set: None,
             incarnation: self.start_count << 32,
         };
@@ -237,6 +241,7 @@ impl Region {
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
+        self.machines[index].key_disk.crash(seed);
         self.machines[index].ports.marker.take();
         self.machines[index].ports.booted_at_us.set(self.machines[index].ports.now().monotonic_us);
     }

@@ -80,6 +80,7 @@ fn identity_that_a_start_has_read_survives_a_power_cut() {
         let disk = region.machines[0].disk.clone();
         disk.open(names[0]).unwrap().write_at(0, &updated).unwrap();
         region.machines[0].ports.marker.take();
+        region.machines[0].key_disk = MemoryDisk::new();
         region.start(0);
         region.cut_power(0, seed);
         for name in names {

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_replica::DiskOrigin;
-use zledger_storage::{Disk, Log, LogOptions, LogRepair, MemoryDisk};
+use zledger_storage::{Disk, Log, LogOptions, MemoryDisk};
 use zledger_types::{ServiceError, Status};
 
 use crate::damage::{Damage, damage_file, list_segments, read_file, remove_files};
+use crate::read_errors::make_log_unreadable;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
-use crate::resumption::attest_disk;
 
 fn damage_every_file(damage: Damage, is_running: bool) {
     let mut region = Region::create(3, 300);
@@ -243,15 +243,6 @@ fn file_that_is_removed_before_its_rename_or_removal_does_not_stop_the_replica()
     }
 }
 
-/// Fails every read of the log files that the replica has now.
-fn make_log_unreadable(region: &Region, index: usize) {
-    let disk = &region.machines[index].disk;
-    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
-        let offsets = (0..read_file(disk, name).len()).step_by(4096);
-        offsets.for_each(|offset| disk.make_unreadable(name, offset).unwrap());
-    }
-}
-
 #[test]
 fn transient_read_errors_in_every_log_need_no_operator() {
     for (replica_count, must_restart) in [(1, false), (1, true), (3, false), (3, true)] {
@@ -277,26 +268,6 @@ fn unreadable_log_of_a_minority_is_replaced_at_once_and_then_removed() {
     names.retain(|name| ["damaged-", "repair-", "retained-"].iter().any(|it| name.starts_with(it)));
     assert_eq!(names, [""; 0]);
     region.check_history();
-}
-
-#[test]
-fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestation() {
-    let mut region = Region::create(1, 100);
-    let (disk, height) = (region.machines[0].disk.clone(), region.get_status(0).height);
-    region.run_for(100);
-    make_log_unreadable(&region, 0);
-    region.start(0);
-    region.run_for(70_000);
-    assert_waiting(&mut region, 0, "1 behind");
-    attest_disk(&region, 0);
-    region.wait_for_leader();
-    region.start(0);
-    region.run_for(3000);
-
-    let copy = disk.deep_copy();
-    while LogRepair::revert_to_retained_segments(&copy).unwrap() {}
-    let (_, log) = Log::open(Arc::new(copy), region.settings.log).unwrap();
-    assert!(log.get_last_index() >= height, "the log ends at {}", log.get_last_index());
 }
 
 /// A replica that catches up stores no commit index with the entries that it copies.
