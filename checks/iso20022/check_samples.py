@@ -30,9 +30,9 @@ BICS = {
 SUBMISSIONS = [
     ("01", 1, ["ACSC", "ACSC"]),
     # Its payments have three payers, and each sender can make only its own.
-    ("02", 1, ["PART", "PDNG", "RJCT AG01", "RJCT AG01"]),
+    ("02", 1, ["", "PDNG", "RJCT AG01", "RJCT AG01"]),
     ("02", 2, ["PART", "RJCT AG01", "ACSC", "RJCT AG01"]),
-    ("02", 3, ["PART", "RJCT AG01", "RJCT AG01", "PDNG"]),
+    ("02", 3, ["", "RJCT AG01", "RJCT AG01", "PDNG"]),
     ("03", 1, ["ACSC", "ACSC"]),
     # It is a copy for information.
     ("04", 1, ["RJCT", "RJCT AG03"]),

@@ -28,8 +28,8 @@ pub struct Bank {
     /// The recorded scope. Without one it is `home`, or `any` before protocol version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
-    /// Whether this region, which is not its home, has recorded an ISO 20022 payment that it sent. A
-    /// bank does not see this.
+    /// Whether it has no recorded scope, and an earlier protocol version has recorded its ISO 20022
+    /// payments in this region, which is not its home. A bank does not see this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_remote_debits: bool,
 }

@@ -16,7 +16,6 @@
 mod access;
 mod activity;
 mod admission;
-mod attempt_locks;
 mod backend;
 mod cancellation;
 mod connections;

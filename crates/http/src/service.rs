@@ -15,7 +15,6 @@ use crate::{
     Backend,
     activity::{PageQueue, ReadAhead},
     admission::Share,
-    attempt_locks::AttemptLocks,
     cpu_budget::{CpuBudgets, Meter},
     decode::decode_json,
     error::{Error, Result},
@@ -52,7 +51,6 @@ pub(crate) struct Service<B> {
     pub read_queue: PageQueue,
     pub encode_queue: PageQueue,
     pub read_ahead: ReadAhead,
-    pub attempt_locks: AttemptLocks,
     genesis: Arc<Genesis>,
     banks: Arc<KnownBanks>,
     leader_headers: Vec<Option<HeaderValue>>,
@@ -78,7 +76,6 @@ impl<B: Backend> Service<B> {
             read_queue: PageQueue::new(),
             encode_queue: PageQueue::new(),
             read_ahead: ReadAhead::new(),
-            attempt_locks: AttemptLocks::default(),
             genesis,
             blocking_threads: FairQueue::new(MAX_BLOCKING_THREADS),
         }

@@ -4,10 +4,9 @@
 //! chain therefore needs no names, and a resend is recognized after the directory has changed.
 //! Digests are stored in the chain, so a change to this encoding would turn resends into conflicts.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use sha2::{Digest, Sha256, block_api::compress256};
+use sha2::{Digest, Sha256};
 use zledger_types::{BankIdentifier, PaymentType, TransferId};
 
 use crate::amount::Decimal;
@@ -126,97 +125,5 @@ impl Digester {
     /// Returns the first `LENGTH` bytes of the hash.
     pub fn finish<const LENGTH: usize>(self) -> [u8; LENGTH] {
         *self.0.finalize().first_chunk().expect("LENGTH is at most 32")
-    }
-}
-
-const BLOCK_LENGTH: usize = 64;
-/// The initial hash value of SHA-256, from FIPS 180-4.
-const INITIAL_STATE: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
-
-/// Computes what a [`Digester`] does for some texts and then a decimal counter, from 0. It keeps
-/// the padded last blocks, so that most results take one compression and no copy.
-pub(crate) struct CountingDigester {
-    /// The state after the whole blocks of the texts.
-    state: [u32; 8],
-    /// The number of bytes in those blocks.
-    compressed_length: usize,
-    /// The rest of the texts, the counter, and the padding.
-    tail: [u8; 2 * BLOCK_LENGTH],
-    /// The counter's position in `tail`.
-    digits: Range<usize>,
-    block_count: usize,
-}
-
-impl CountingDigester {
-    pub fn new(texts: &[&str]) -> Self {
-        let bytes = Vec::from_iter(texts.iter().flat_map(|text| text.bytes().chain([0])));
-        let ((blocks, rest), mut state) = (bytes.as_chunks(), INITIAL_STATE);
-        compress256(&mut state, blocks);
-        let mut digester = Self {
-            state,
-            compressed_length: bytes.len() - rest.len(),
-            tail: [0; 2 * BLOCK_LENGTH],
-            digits: rest.len()..rest.len(),
-            block_count: 0,
-        };
-        digester.tail[..rest.len()].copy_from_slice(rest);
-        digester.append_zero();
-        digester
-    }
-
-    /// Returns the first 16 bytes of the hash, and increments the counter.
-    pub fn compute_next_digest(&mut self) -> [u8; 16] {
-        let mut state = self.state;
-        compress256(&mut state, &self.tail.as_chunks().0[..self.block_count]);
-        self.increment_counter();
-        let high = u64::from(state[0]) << 32 | u64::from(state[1]);
-        let low = u64::from(state[2]) << 32 | u64::from(state[3]);
-        (u128::from(high) << 64 | u128::from(low)).to_be_bytes()
-    }
-
-    fn increment_counter(&mut self) {
-        for digit in self.tail[self.digits.clone()].iter_mut().rev() {
-            if *digit != b'9' {
-                *digit += 1;
-                return;
-            }
-            *digit = b'0';
-        }
-        self.tail[self.digits.start] = b'1';
-        self.append_zero();
-    }
-
-    /// Appends a digit to the counter, and moves the terminator and the padding.
-    fn append_zero(&mut self) {
-        let end = self.digits.end + 1;
-        self.digits.end = end;
-        self.tail[end..].fill(0);
-        self.tail[end - 1..end + 2].copy_from_slice(&[b'0', 0, 0x80]);
-        let bit_count = (8 * (self.compressed_length + end + 1) as u64).to_be_bytes();
-        self.block_count = (end + 2 + bit_count.len()).div_ceil(BLOCK_LENGTH);
-        let padded = &mut self.tail[..self.block_count * BLOCK_LENGTH];
-        *padded.last_chunk_mut().expect("a block has more than 8 bytes") = bit_count;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn counting_digester_agrees_with_the_digester_at_every_block_offset() {
-        for length in 0..=2 * BLOCK_LENGTH {
-            let text = "x".repeat(length);
-            let mut counting = CountingDigester::new(&["MsgId", &text]);
-            for index in 0..zledger_types::MAX_BATCH_SIZE {
-                let mut digester = Digester::default();
-                ["MsgId", &text, &index.to_string()]
-                    .into_iter()
-                    .for_each(|it| digester.add_text(it));
-                assert_eq!(counting.compute_next_digest(), digester.finish(), "{length} {index}");
-            }
-        }
     }
 }

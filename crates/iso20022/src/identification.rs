@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use uuid::Uuid;
 use zledger_api::Iso20022Payment;
 use zledger_types::{
-    MAX_BATCH_SIZE, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
+    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
 };
 
-use crate::digest::{CountingDigester, Digester};
+use crate::digest::Digester;
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
@@ -55,10 +55,9 @@ impl PaymentIds {
         id.map(|id| hash_transaction_id(payment_type, id))
     }
 
-    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId`.
+    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId` without a UETR.
     pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
-        let id =
-            self.transaction_id.as_deref().filter(|id| self.uetr.is_none() && is_placeholder(id));
+        let id = self.transaction_id.as_deref().filter(|id| is_placeholder(id));
         id.map(|id| hash_transaction_id(payment_type, id))
     }
 }
@@ -80,16 +79,15 @@ fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
     hash_ids(&[payment_type.as_str(), "TxId", id])
 }
 
-/// Iterates over the transfer ids of payments that have neither UETR nor `TxId`, by the number of
-/// such payments with the same `end_to_end_id` that precede them in their message.
-pub(crate) fn list_fallback_ids(
+/// Returns the transfer id that releases up to 0.3 gave a payment without UETR and `TxId`. `index` is
+/// the number of such payments with its `end_to_end_id` that precede it in its message.
+pub(crate) fn derive_fallback_id(
     payment_type: PaymentType,
     message_id: &str,
     end_to_end_id: &str,
-) -> impl Iterator<Item = TransferId> + use<> {
-    let mut digester =
-        CountingDigester::new(&[payment_type.as_str(), "MsgId", message_id, end_to_end_id]);
-    (0..MAX_BATCH_SIZE).map(move |_| convert_digest(digester.compute_next_digest()))
+    index: usize,
+) -> TransferId {
+    hash_ids(&[payment_type.as_str(), "MsgId", message_id, end_to_end_id, &index.to_string()])
 }
 
 /// Reads a `Max35Text` id, which a report must be able to repeat unchanged.
@@ -120,9 +118,5 @@ fn parse_uetr(text: &str) -> Result<Uuid, StatusReason> {
 pub(crate) fn hash_ids(parts: &[&str]) -> TransferId {
     let mut digester = Digester::default();
     parts.iter().for_each(|part| digester.add_text(part));
-    convert_digest(digester.finish())
-}
-
-fn convert_digest(digest: [u8; 16]) -> TransferId {
-    uuid::Builder::from_custom_bytes(digest).into_uuid().into()
+    uuid::Builder::from_custom_bytes(digester.finish()).into_uuid().into()
 }

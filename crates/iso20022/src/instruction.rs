@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use zledger_types::{
-    Amount, Currency, PaymentDetails, PaymentOrigin, PaymentSummary, ProtocolVersion, Reference,
-    Status, Transfer, TransferId, TransferRecord, is_placeholder,
+    Amount, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Status, Transfer,
+    TransferId, TransferRecord, is_placeholder,
 };
 
 use crate::digest::{Content, extend_digest};
-use crate::identification::hash_ids;
+use crate::identification::derive_fallback_id;
+use crate::identity::{Resolution, describe_conflict};
 use crate::party::Party;
-use crate::resemblance::are_different;
-use crate::resend::{Resolution, describe_ambiguity, describe_conflict};
-use crate::search::IdSequence;
 use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
@@ -29,32 +27,25 @@ pub struct Payment {
 /// A valid payment, before the directory is consulted.
 #[derive(Debug)]
 pub struct Instruction {
-    /// The transfer id that the message determines.
+    /// The transfer id that the UETR or `TxId` determines. A payment without them gets no record.
     pub id: TransferId,
     pub(crate) amount: Amount,
     pub(crate) currency: Currency,
     pub(crate) debtor: Party,
     pub(crate) creditor: Party,
     pub(crate) terms: Result<Terms, StatusReason>,
-    /// The type and the ids. [`Self::create_reference`] sets the other fields.
+    /// The type, the ids and `origin`. [`Self::create_reference`] sets the other fields.
     pub(crate) details: PaymentDetails,
     pub(crate) origin: PaymentOrigin,
-    pub(crate) fingerprint: [u8; 8],
     pub(crate) content: Content,
     pub(crate) settlement_date: Option<String>,
     pub(crate) message: Arc<MessageDetails>,
-    /// Without UETR and `TxId`: the first transfer ids of this `MsgId` and `EndToEndId`, and then
-    /// those that [`extend_lookup`](crate::extend_lookup) has added.
-    pub(crate) sibling_ids: Option<Arc<[TransferId]>>,
+    /// The transfer id that releases up to 0.3 gave the payment without its UETR and `TxId`.
+    pub(crate) fallback_id: TransferId,
     /// The transfer id that `TxId` would determine, if the UETR determines another.
     pub(crate) id_without_uetr: Option<TransferId>,
     /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
     pub(crate) placeholder_id: Option<TransferId>,
-    /// See [`extend_summary_lookup`](crate::extend_summary_lookup).
-    pub(crate) max_summary_count: usize,
-    /// The height at which an earlier attempt found the payment to be new, or 0. The summaries up to
-    /// it stay distinct, because their content is fixed and an unpaid one never becomes paid.
-    pub(crate) compared_height: u64,
     pub(crate) resolution: Resolution,
 }
 
@@ -65,10 +56,8 @@ pub(crate) struct MessageDetails {
     pub id: String,
     /// The ids in the group header's `SttlmAcct`.
     pub settlement_accounts: Vec<String>,
-    /// The earliest Unix time that `CreDtTm` can mean.
-    pub creation_time_ms: Option<i64>,
     /// See [`Envelope`](crate::envelope::Envelope).
-    pub duplicate_flag: Option<&'static str>,
+    pub is_flagged: bool,
     pub is_copy: bool,
 }
 
@@ -85,12 +74,6 @@ impl Payment {
             Ok(Instruction { resolution: Resolution::Unrecorded(status), .. }) => {
                 (status, None, None)
             }
-            // A concurrent message has taken the id, and may have this payment at another index.
-            Ok(it @ Instruction { resolution: Resolution::New(id), sibling_ids: Some(_), .. })
-                if record.as_ref().is_some_and(|record| !it.is_recorded_as(&record.transfer)) =>
-            {
-                (describe_ambiguity(id), None, None)
-            }
             Ok(instruction) => {
                 let record = record.filter(|it| instruction.is_recorded_as(&it.transfer));
                 let status = match &record {
@@ -101,7 +84,7 @@ impl Payment {
                     Some(route) => route.explain_status(status),
                     None => status,
                 };
-                (status, Some(record.as_ref().map_or(instruction.id, |it| it.transfer.id)), record)
+                (status, Some(instruction.id), record)
             }
         };
         TransactionReport {
@@ -121,11 +104,6 @@ impl Instruction {
         &self.details.end_to_end_id
     }
 
-    /// Returns whether the payment has a UETR or a `TxId`.
-    pub fn has_own_id(&self) -> bool {
-        self.details.has_own_id()
-    }
-
     /// Returns whether the payment has or gets a record, so that a transfer is submitted for it.
     pub fn is_recorded(&self) -> bool {
         !matches!(self.resolution, Resolution::Conflict | Resolution::Unrecorded(_))
@@ -133,22 +111,12 @@ impl Instruction {
 
     /// Returns whether the payment gets a record that it does not have yet.
     pub fn needs_new_record(&self) -> bool {
-        matches!(self.resolution, Resolution::New(_) | Resolution::Rejected(..))
-    }
-
-    /// Returns whether the message must be refused, because the payment is flagged and may be new, and
-    /// `version` cannot keep the flag by which a delayed original is recognized.
-    pub fn needs_later_version(&self, version: ProtocolVersion) -> bool {
-        matches!(
-            self.resolution,
-            Resolution::New(_) | Resolution::Unrecorded(PaymentStatus::Unknown(_))
-        ) && self.origin.is_flagged
-            && version < ProtocolVersion::V3
+        matches!(self.resolution, Resolution::New | Resolution::Rejected(_))
     }
 
     /// Returns whether the payment's outcome depends on the time.
     pub fn has_schedule(&self) -> bool {
-        matches!(self.resolution, Resolution::New(_))
+        matches!(self.resolution, Resolution::New)
             && self.terms.as_ref().is_ok_and(|terms| !terms.schedule.is_empty())
     }
 
@@ -170,45 +138,24 @@ impl Instruction {
     /// Returns whether `transfer` is the record of this payment, in the form of any version.
     pub fn is_recorded_as(&self, transfer: &Transfer) -> bool {
         let Some(recorded) = transfer.get_payment() else { return false };
-        let has_fingerprint = |origin| recorded.compute_fingerprint(origin) == self.fingerprint;
-        let has_id = transfer.id == self.id
-            || Some(transfer.id) == self.placeholder_id
-            || self.sibling_ids.as_ref().is_some_and(|ids| {
-                (recorded.origin.is_some_and(has_fingerprint) && !recorded.has_own_id())
-                    || ids.contains(&transfer.id)
-            })
-            || Some(transfer.id) == self.derive_rejection_id();
-        let has_other_id = recorded.summary.is_none()
-            && are_different(
-                self.find_second_id(&self.details).zip(self.find_second_id(&recorded)),
-            );
-        // A client that checks a report has no lookup that extends `sibling_ids`.
-        let has_later_id = || {
-            let sequence = self.get_id_sequence().filter(|_| recorded.origin.is_none());
-            sequence.is_some_and(|it| it.list_ids().any(|id| id == transfer.id))
-        };
-        !has_other_id && self.has_content_of(transfer) && (has_id || has_later_id())
+        let second_ids = self.find_second_id(&self.details).zip(self.find_second_id(&recorded));
+        (recorded.summary.is_some() || second_ids.is_none_or(|(own, other)| own == other))
+            && self.has_content_of(transfer)
+            && (transfer.id == self.id || self.has_fallback_id(transfer.id, &recorded))
     }
 
-    /// Returns `None` if the payment has a UETR or a `TxId`.
-    pub(crate) fn get_id_sequence(&self) -> Option<IdSequence> {
-        self.sibling_ids.as_ref().map(|_| IdSequence {
-            payment_type: self.details.payment_type,
-            message_id: self.message.id.clone(),
-            end_to_end_id: self.details.end_to_end_id.clone(),
-        })
-    }
-
-    /// Without UETR and `TxId`: returns the transfer id, independent of what a resend may
-    /// change, under which it is rejected if another payment has [`Self::id`].
-    pub(crate) fn derive_rejection_id(&self) -> Option<TransferId> {
-        self.sibling_ids.as_ref()?;
-        let fingerprint = u64::from_be_bytes(self.fingerprint).to_string();
-        let date = self.settlement_date.as_deref().unwrap_or_default();
-        let mut parts = vec!["rejection", &fingerprint, date];
-        let accounts = self.message.settlement_accounts.iter().map(String::as_str);
-        parts.extend(accounts);
-        Some(hash_ids(&parts))
+    /// Returns whether an earlier release can have recorded the payment under `id`, for lack of a UETR
+    /// and a `TxId`. A client needs this to check the report of a replica of release 0.3.
+    fn has_fallback_id(&self, id: TransferId, recorded: &PaymentDetails) -> bool {
+        let (payment_type, message_id) = (self.details.payment_type, &self.message.id);
+        let derive_id = |it| derive_fallback_id(payment_type, message_id, self.end_to_end_id(), it);
+        !self.details.has_own_id()
+            && !recorded.has_own_id()
+            && (Some(id) == self.placeholder_id
+                || match recorded.origin {
+                    Some(origin) => origin.message_digest == self.origin.message_digest,
+                    None => (0..MAX_BATCH_SIZE).any(|index| derive_id(index) == id),
+                })
     }
 
     /// Returns whether `transfer` has the `EndToEndId` and the content of this payment, in any
@@ -242,7 +189,7 @@ impl Instruction {
     }
 
     /// Without any other id, `InstrId` is all that tells two equal payments apart.
-    pub(crate) fn has_only_instruction_id(&self, payment: &PaymentDetails) -> bool {
+    fn has_only_instruction_id(&self, payment: &PaymentDetails) -> bool {
         !payment.has_own_id() && is_placeholder(self.end_to_end_id())
     }
 
@@ -254,46 +201,11 @@ impl Instruction {
         }
     }
 
-    /// Fails if version 1 could not keep the payment's ids, or could pay it twice.
-    pub(crate) fn check_version_1(&self) -> Result<(), StatusReason> {
-        let cause = if self.placeholder_id.is_some() {
-            // A replica of release 0.1 would settle a resend under the placeholder's id.
-            "a placeholder in TxId without a UETR"
-        } else if self.details.to_summary().is_none() {
-            "an EndToEndId with this many non-ASCII characters"
-        } else {
-            return Ok(());
-        };
-        let detail =
-            format!("{cause} needs protocol version 2, which the operator has not activated");
-        Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-    }
-
-    /// Returns all that `version` keeps of the payment under the transfer `id`.
-    pub(crate) fn create_reference(
-        &self,
-        id: TransferId,
-        rejection: Option<ReasonCode>,
-        version: ProtocolVersion,
-    ) -> Reference {
+    /// Returns all that the chain keeps of the payment.
+    pub(crate) fn create_reference(&self, rejection: Option<ReasonCode>) -> Reference {
         let mut payment = self.details.clone();
         payment.rejection_code = rejection.map(|code| code.as_str().to_owned());
-        payment.summary = (version < ProtocolVersion::V2).then(PaymentSummary::default);
-        payment.digest = self.compute_digest(id, &payment, Spelling::Unchanged);
-        if payment.summary.is_some() {
-            return Reference::Text(format_summary(payment).into());
-        }
-        let needs_origin = self.origin.is_flagged
-            || !payment.has_own_id()
-            || (payment.uetr.is_none() && self.origin.settlement_day.is_some());
-        payment.origin = (needs_origin && version >= ProtocolVersion::V3).then_some(self.origin);
+        payment.digest = self.compute_digest(self.id, &payment, Spelling::Unchanged);
         Reference::Payment(payment.into())
     }
-}
-
-/// Omits what does not fit. Only a rejected payment can lack `EndToEndId`.
-fn format_summary(mut payment: PaymentDetails) -> String {
-    let summary = payment.to_summary();
-    payment.end_to_end_id.clear();
-    summary.or_else(|| payment.to_summary()).expect("the fields alone fit")
 }

@@ -11,44 +11,40 @@ mod amount;
 mod digest;
 mod envelope;
 mod identification;
+mod identity;
 mod instruction;
 mod message;
 mod party;
 mod payment;
+mod previous_release;
 mod quotation;
 mod report;
-mod resemblance;
-mod resend;
 mod routing;
 mod saved_report;
 mod schedule;
-mod search;
-mod siblings;
 mod spelling;
 mod statement;
 mod status;
 mod status_query;
 mod summary;
-mod summary_budget;
 mod terms;
 mod xml;
 
 pub use identification::{PaymentIds, convert_payment};
+pub use identity::{
+    IdentityContext, apply_remote_lookup, create_lookup, list_remote_ids, resolve_payments,
+};
 pub use instruction::{Instruction, Payment};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
+pub use previous_release::list_previous_release_keys;
 pub use quotation::QueryContext;
 pub use report::{ReportContext, StatusReport, TransactionReport};
-pub use resend::{
-    create_lookup, create_search, extend_lookup, list_unknown_flagged_ids, resolve_payments,
-};
 pub use routing::{Route, Router, RoutingContext};
 pub use saved_report::SavedReport;
-pub use search::{Search, SearchResults, SearchStep};
 pub use statement::Camt053Encoder;
 pub use status::{PaymentStatus, ReasonCode, StatusReason};
-pub use status_query::{StatusQuery, create_query_search};
+pub use status_query::StatusQuery;
 pub use summary::{ReportMismatch, ReportSummary, TransactionSummary};
-pub use summary_budget::extend_summary_lookup;
 pub use xml::{MAX_DEPTH, MAX_ELEMENT_COUNT, XmlError};
 
 /// The media type of every message that this crate writes.

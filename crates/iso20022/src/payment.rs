@@ -12,26 +12,15 @@ use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, 
 use crate::amount::{Decimal, read_amount};
 use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
-use crate::identification::read_id;
+use crate::identification::{derive_fallback_id, read_id};
+use crate::identity::Resolution;
 use crate::instruction::MessageDetails;
 use crate::party::Party;
-use crate::resemblance::MAX_CANDIDATE_COUNT;
-use crate::resend::Resolution;
-use crate::schedule::{parse_day, parse_earliest_time_ms};
-use crate::search::IdSequence;
+use crate::schedule::parse_day;
 use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
-
-/// The number of transfer ids, beyond those of its own payments, that the first lookup of a message
-/// has: in total, and for one `EndToEndId`.
-const EXTRA_ID_BUDGET: usize = 4096;
-const EXTRA_ID_COUNTS: [usize; 2] = [4, 256];
-
-/// The transfer id of a payment, its [`Instruction::sibling_ids`], and its
-/// [`PaymentOrigin::sibling_count`].
-type AssignedIds = (TransferId, Option<Arc<[TransferId]>>, u16);
 
 pub(crate) fn read_payments(
     message: &Element,
@@ -47,12 +36,10 @@ pub(crate) fn read_payments(
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
     let group_terms = Terms::read_group(header, envelope);
     let accounts = group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-    let creation_time = header.find_text("CreDtTm").unwrap_or_default();
     let details = MessageDetails {
         id: message_id.to_owned(),
         settlement_accounts: accounts.map(|account| account.id.to_string()).collect(),
-        creation_time_ms: creation_time.and_then(parse_earliest_time_ms),
-        duplicate_flag: envelope.duplicate_flag,
+        is_flagged: envelope.is_flagged,
         is_copy: envelope.is_copy,
     };
     let reader = PaymentReader {
@@ -67,9 +54,12 @@ pub(crate) fn read_payments(
     };
     let all_ids = transactions.iter().map(|it| read_payment_ids(it));
     let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
-    let transfer_ids = assign_transfer_ids(&all_ids, payment_type, message_id);
-    let items = transactions.into_iter().zip(all_ids).zip(transfer_ids);
-    let payments = items.map(|((transaction, ids), id)| reader.read_payment(transaction, ids, id));
+    let mut counts = HashMap::<Option<String>, usize>::new();
+    let payments = transactions.into_iter().zip(all_ids).map(|(transaction, ids)| {
+        let count = counts.entry(ids.end_to_end_id.clone()).or_default();
+        *count += 1;
+        reader.read_payment(transaction, ids, *count - 1)
+    });
     let mut payments = payments.collect::<Result<Vec<_>, _>>()?;
     reject_repeats(&mut payments);
     Ok(payments)
@@ -79,35 +69,6 @@ fn read_payment_ids(transaction: &Element) -> Result<PaymentIds, StatusReason> {
     let ids = PaymentIds::read(transaction.require_element("PmtId")?, "")?;
     let is_complete = ids.end_to_end_id.is_some();
     is_complete.then_some(ids).ok_or_else(|| transaction.describe_absence("PmtId/EndToEndId"))
-}
-
-/// Payments with a placeholder in `TxId` are counted last, so that those without a `TxId` have the
-/// ids that release 0.1 gave them.
-fn assign_transfer_ids(
-    all_ids: &[PaymentIds],
-    payment_type: PaymentType,
-    message_id: &str,
-) -> Vec<AssignedIds> {
-    let own_ids = all_ids.iter().map(|ids| Some((ids.derive_transfer_id(payment_type)?, None, 0)));
-    let mut assigned_ids: Vec<_> = own_ids.collect();
-    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| assigned_ids[it].is_none()).collect();
-    indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
-    let mut groups = HashMap::<_, Vec<_>>::new();
-    for index in indexes {
-        let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
-        groups.entry(end_to_end_id).or_default().push(index);
-    }
-    for (end_to_end_id, indexes) in &groups {
-        let [min_count, max_count] = EXTRA_ID_COUNTS;
-        let id_count = indexes.len() + (EXTRA_ID_BUDGET / groups.len()).clamp(min_count, max_count);
-        let (message_id, end_to_end_id) = (message_id.to_owned(), (*end_to_end_id).to_owned());
-        let sequence = IdSequence { payment_type, message_id, end_to_end_id };
-        let sibling_ids: Arc<[_]> = sequence.list_ids().take(id_count).collect();
-        for (&index, &id) in indexes.iter().zip(&*sibling_ids) {
-            assigned_ids[index] = Some((id, Some(sibling_ids.clone()), indexes.len() as u16));
-        }
-    }
-    assigned_ids.into_iter().flatten().collect()
 }
 
 /// The ledger would take a second payment with one id for a resend, and report it as settled too.
@@ -188,12 +149,13 @@ struct PaymentReader<'a> {
 }
 
 impl PaymentReader<'_> {
-    /// A structural error rejects the whole message, and an invalid amount only its payment.
+    /// A structural error rejects the whole message, and an invalid amount only its payment. `index`
+    /// is the number of earlier payments with its `EndToEndId`.
     fn read_payment(
         &self,
         transaction: &Element,
         ids: PaymentIds,
-        (id, sibling_ids, sibling_count): AssignedIds,
+        index: usize,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
         let mut agents =
@@ -212,7 +174,22 @@ impl PaymentReader<'_> {
         let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
         let instruction = amount.map(|(amount, currency)| {
             let content = Content::new(transaction, inherited_agents.into_iter());
-            let mut instruction = Instruction {
+            let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
+            let fallback_id =
+                derive_fallback_id(payment_type, &self.message.id, &end_to_end_id, index);
+            let id = ids.derive_transfer_id(payment_type).unwrap_or(fallback_id);
+            let origin = PaymentOrigin {
+                message_digest: compute_message_digest(payment_type, &self.message.id),
+                content_digest: content.compute_digest(
+                    TransferId([0; 16]),
+                    [payment_type.as_str()],
+                    Spelling::New,
+                ),
+                settlement_day: date.and_then(parse_day),
+                is_flagged: self.message.is_flagged,
+                sibling_count: 0,
+            };
+            Instruction {
                 id,
                 amount,
                 currency,
@@ -221,40 +198,24 @@ impl PaymentReader<'_> {
                 terms: terms.and_then(|terms| terms.add_transaction(transaction)),
                 details: PaymentDetails {
                     payment_type,
-                    end_to_end_id: ids.end_to_end_id.clone().unwrap_or_default(),
+                    end_to_end_id,
                     instruction_id: ids.instruction_id.clone(),
                     transaction_id: ids.transaction_id.clone(),
                     uetr: ids.uetr.map(Uuid::into_bytes),
                     digest: Default::default(),
                     rejection_code: None,
-                    origin: None,
+                    origin: Some(origin),
                     summary: None,
                 },
-                origin: PaymentOrigin {
-                    message_digest: compute_message_digest(payment_type, &self.message.id),
-                    content_digest: content.compute_digest(
-                        TransferId([0; 16]),
-                        [payment_type.as_str()],
-                        Spelling::New,
-                    ),
-                    settlement_day: date.and_then(parse_day),
-                    is_flagged: self.message.duplicate_flag.is_some(),
-                    sibling_count,
-                },
-                fingerprint: Default::default(),
+                origin,
                 content,
                 settlement_date: date.map(str::to_owned),
                 message: self.message.clone(),
-                sibling_ids,
+                fallback_id,
                 id_without_uetr: ids.derive_id_without_uetr(payment_type),
                 placeholder_id: ids.derive_placeholder_id(payment_type),
-                max_summary_count: MAX_CANDIDATE_COUNT,
-                compared_height: 0,
-                resolution: Resolution::New(id),
-            };
-            instruction.fingerprint = instruction.details.compute_fingerprint(instruction.origin);
-            instruction.resolution = instruction.check_message(id).unwrap_or(Resolution::New(id));
-            instruction
+                resolution: Resolution::New,
+            }
         });
         Ok(Payment { ids, instruction })
     }

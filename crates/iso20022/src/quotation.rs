@@ -7,7 +7,6 @@ use zledger_types::{
 
 use crate::amount::read_amount;
 use crate::party::{NamedAccount, Party};
-use crate::resemblance::are_different;
 use crate::schedule::{get_latest_day, parse_day};
 use crate::xml::Element;
 use crate::{PaymentIds, ReasonCode, StatusReason};
@@ -116,15 +115,6 @@ impl Quotation {
             && transfer.get_payment().is_some_and(|payment| payment.rejection_code.is_some())
     }
 
-    /// Returns whether `InstrId` is the only quoted id, and `transfer` has no record of it.
-    pub fn has_unverified_id(&self, transfer: &Transfer) -> bool {
-        let PaymentIds { instruction_id, end_to_end_id, transaction_id, uetr } = &self.ids;
-        let is_real = |id: &Option<String>| id.as_deref().is_some_and(|id| !is_placeholder(id));
-        [instruction_id, end_to_end_id, transaction_id].map(is_real) == [true, false, false]
-            && (uetr.is_none() && self.transfer_id.is_none())
-            && transfer.get_payment().is_some_and(|payment| payment.summary.is_some())
-    }
-
     /// Returns whether the quoted date had begun in no time zone at the Unix time `time_ms`, and
     /// only that date can tell `transfer`, which lacks it, from another payment with its ids.
     pub fn has_date_after(&self, transfer: &Transfer, time_ms: u64) -> bool {
@@ -184,7 +174,10 @@ impl Quotation {
             ("OrgnlEndToEndId", has_other_end_to_end_id),
             ("OrgnlTxId", has_other_transaction_id),
             ("OrgnlInstrId", has_other_instruction_id),
-            ("IntrBkSttlmDt", are_different(self.settlement_day.zip(day))),
+            (
+                "IntrBkSttlmDt",
+                self.settlement_day.zip(day).is_some_and(|(quoted, day)| quoted != day),
+            ),
         ])
     }
 }

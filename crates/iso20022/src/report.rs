@@ -1,8 +1,12 @@
 //! The payment status report, pacs.002.001.10.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use uuid::Uuid;
-use zledger_types::{Genesis, RegionId, Status, Transfer, TransferId, TransferRecord};
+use zledger_types::{
+    Genesis, ProtocolVersion, RegionId, Status, Transfer, TransferId, TransferRecord,
+};
 
 use crate::statement::write_account_id;
 use crate::xml::XmlWriter;
@@ -34,6 +38,8 @@ pub struct ReportContext<'a> {
     pub genesis: &'a Genesis,
     /// The region that has the records.
     pub region: RegionId,
+    /// Its active protocol version.
+    pub version: ProtocolVersion,
 }
 
 /// One `TxInfAndSts`.
@@ -68,7 +74,9 @@ impl StatusReport {
             writer.write_element("OrgnlGrpInfAndSts", |writer| {
                 write_original(writer, &self.original);
                 let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
-                writer.write_text("GrpSts", get_group_status(codes));
+                // Clients of release 0.3, which may be in use before version 4, require `PART`.
+                let default = (context.version < ProtocolVersion::V4).then_some("PART");
+                writer.write_optional_text("GrpSts", get_group_status(codes).or(default));
                 write_reason(writer, self.transactions.as_ref().err());
             });
             writer.end_line();
@@ -90,9 +98,15 @@ impl StatusReport {
     }
 }
 
-/// Returns the common status, or `PART`. A message without transactions is rejected as a whole.
-pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> &'a str {
-    codes.reduce(|common, code| if code == common { common } else { "PART" }).unwrap_or("RJCT")
+/// Returns the common status, or `PART` if only some payments are settled. A message without
+/// transactions is rejected as a whole.
+pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let mut codes = BTreeSet::from_iter(codes);
+    match codes.len() {
+        0 => Some("RJCT"),
+        1 => codes.pop_first(),
+        _ => codes.contains("ACSC").then_some("PART"),
+    }
 }
 
 fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {

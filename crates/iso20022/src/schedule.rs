@@ -161,12 +161,6 @@ pub(crate) fn get_latest_day(time_ms: u64) -> i64 {
     (time_ms as i64 + MAX_OFFSET_MS) / DAY_MS
 }
 
-/// Returns the earliest Unix time that the date and time `text` can mean.
-pub(crate) fn parse_earliest_time_ms(text: &str) -> Option<i64> {
-    let (local_text, offset_ms) = split_offset(text);
-    Some(parse_date_time(local_text)? - offset_ms.unwrap_or(MAX_OFFSET_MS))
-}
-
 fn get_midnight_ms(time_ms: i64) -> i64 {
     time_ms - time_ms.rem_euclid(DAY_MS)
 }

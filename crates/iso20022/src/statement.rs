@@ -4,7 +4,7 @@
 //! `TxsSummry` would precede the entries, whose totals are known only after them, so the totals are
 //! in `AddtlStmtInf`.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use uuid::Uuid;
 use zledger_api::{
     Direction, EntryKind, Reason, StatementEncoder, StatementEntry, StatementLine,
@@ -17,6 +17,7 @@ use crate::xml::XmlWriter;
 use crate::{CONTENT_TYPE, ReasonCode};
 
 const MAX_ACCOUNT_ID_LENGTH: usize = 34;
+const DAY_NANOSECONDS: i128 = SignedDuration::from_hours(24).as_nanos();
 
 /// Encodes one statement in constant memory.
 pub struct Camt053Encoder {
@@ -49,6 +50,10 @@ impl Camt053Encoder {
             true => end.clone(),
             false => format!("{:.3}", self.request_time),
         };
+        // The period excludes its end, so one that ends at midnight closes on the day before.
+        let is_midnight = |it: &Timestamp| it.as_nanosecond() % DAY_NANOSECONDS == 0 && *it > start;
+        let midnight = summary.to.filter(|_| summary.is_closed).filter(is_midnight);
+        let last_time = midnight.map(|it| (it - SignedDuration::from_millis(1)).to_string());
         let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
         // An importer that drops repeated ids must still book the closed statement, and its revisions.
@@ -73,7 +78,8 @@ impl Camt053Encoder {
             writer.write_text("Ccy", &self.currency);
         });
         let opening = ("OPBD", &summary.opening_balance, &start);
-        for (code, amount, time) in [opening, (closing_code, &summary.closing_balance, &end)] {
+        let closing = (closing_code, &summary.closing_balance, last_time.as_ref().unwrap_or(&end));
+        for (code, amount, time) in [opening, closing] {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);

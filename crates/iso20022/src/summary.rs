@@ -29,7 +29,7 @@ pub struct ReportSummary {
 pub struct TransactionSummary {
     /// `OrgnlEndToEndId`, `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`, whichever comes first.
     pub original_id: String,
-    /// `TxSts` or `GrpSts`.
+    /// `TxSts` or `GrpSts`. It is empty for a mix of pending and rejected payments.
     pub status: String,
     /// The reason code.
     pub reason: Option<String>,
@@ -120,7 +120,9 @@ impl ReportSummary {
 
     fn check_statuses(&self) -> Result<(), ReportMismatch> {
         let statuses = self.transactions.iter().map(|it| it.status.as_str());
-        if self.group.status != get_group_status(statuses) {
+        let status = self.group.status.as_str();
+        // Before protocol version 4, every mix is `PART`.
+        if !get_group_status(statuses).map_or(matches!(status, "" | "PART"), |it| it == status) {
             return Err(self.group.report_mismatch("GrpSts is not that of the transactions"));
         }
         self.transactions.iter().try_for_each(TransactionSummary::check_status)
@@ -166,7 +168,7 @@ fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSumma
     let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
-        status: element.require_element(status_name)?.get_text().to_owned(),
+        status: element.find_text(status_name)?.unwrap_or_default().to_owned(),
         reason: reason.map(str::to_owned),
         detail: explanation.map(read_detail),
         transfer_id,

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, ProtocolVersion,
-    RegionId, RegionView, Signer,
+    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, RegionId, RegionView,
+    Signer,
 };
 
 use crate::cluster_id::ClusterId;
@@ -141,15 +141,6 @@ impl Context {
     /// Returns `now` with the region's time in place of this machine's.
     pub fn read_time(&self, now: Now) -> Now {
         Now { unix_ms: self.clock.lock().estimate_time(now).unix_ms, ..now }
-    }
-
-    /// Returns whether `replica` runs a release that knows no secondary keys of payments.
-    pub fn lacks_payment_keys(&self, replica: u8) -> bool {
-        self.peer_versions.get_version(replica).is_some_and(|it| it < ProtocolVersion::V3)
-    }
-
-    pub fn has_earlier_leader(&self) -> bool {
-        self.get_leader().is_some_and(|leader| self.lacks_payment_keys(leader))
     }
 
     pub fn get_leader(&self) -> Option<u8> {

@@ -1,16 +1,16 @@
 //! The secondary keys by which an ISO 20022 payment is found without its transfer id.
 //!
-//! The id index stores these keys, so a change to their derivation needs a rebuild of that index.
+//! The id index stores these keys, so a change to their derivation needs a new version of that index.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Amount, BankId, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType,
-    Position, Transfer, TransferId, TransferRecord,
+    Amount, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType, Transfer,
+    TransferId, TransferRecord,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
@@ -31,88 +31,31 @@ const PLACEHOLDERS: [&str; 14] = [
     "UNDEFINED",
 ];
 
-/// A summary without a UETR has every `EndToEndId` of up to this length.
-const MAX_KEY_ID_BYTES: usize = 64;
-
 /// The hash of a [`PaymentAttribute`]. Like a transfer id, it is scoped by the sending bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PaymentKey(pub [u8; 16]);
 
-/// A property that any number of payments can have.
+/// A value that a payment can share with a copy that has another transfer id.
 #[derive(Clone, Copy, Serialize)]
 pub enum PaymentAttribute<'a> {
-    /// The transfer id of a payment without a UETR.
-    TransferId(TransferId),
-    /// An id from which the payment's transfer id is not derived.
-    OtherId(SharedId<'a>),
-    /// An id, with the values that no resend changes.
-    IdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
-    /// The `TxId` of a payment whose message was flagged as a possible duplicate.
-    FlaggedIdWithAmount(SharedId<'a>, PaymentType, Amount, Currency),
-    /// An id and the content digest of a flagged payment.
-    FlaggedIdWithContent(SharedId<'a>, [u8; 8]),
-    /// The `EndToEndId` of a flagged payment.
-    FlaggedEndToEndId(&'a str, OwnIds, PaymentType, Amount, Currency),
-    /// The content digest of a flagged payment that has no `EndToEndId`.
-    FlaggedContent([u8; 8], OwnIds),
-    /// The message digest and `EndToEndId` of a payment without UETR and `TxId`, and optionally the
-    /// bank that receives it.
-    Message([u8; 8], &'a str, Option<BankId>),
-    /// The fingerprint of a payment without UETR and `TxId`.
-    Fingerprint([u8; 8]),
-    /// The fingerprint of a payment whose message was flagged as a possible duplicate.
-    FlaggedFingerprint([u8; 8]),
-    /// The id of any received transfer whose sender is not a founding bank. It is scoped by the
-    /// receiving bank.
-    UnlistedSender(TransferId),
-    /// The treasury's key of each command that activates a protocol version.
-    Activation,
-    /// The `EndToEndId` of a record without UETR, `TxId` and origin, and whether the key is scoped by
-    /// the receiving bank. See [`Self::from_end_to_end_id`].
-    WithoutOrigin(PaymentType, &'a str, bool),
-    /// The digests of a payment's origin. They find a copy that adds or drops `EndToEndId`.
-    MessageContent {
-        /// See [`PaymentOrigin::message_digest`].
-        message_digest: [u8; 8],
-        /// See [`PaymentOrigin::content_digest`].
-        content_digest: [u8; 8],
-        /// See [`PaymentOrigin::is_flagged`].
-        is_flagged: bool,
-        /// Whether `EndToEndId` is no placeholder.
-        has_end_to_end_id: bool,
-    },
-    /// A UETR or a possible `TxId` beside a placeholder in `EndToEndId`, and optionally the
-    /// receiving bank.
-    OwnIdWithPlaceholder(Option<BankId>),
-    /// The `EndToEndId` of a summary with a UETR, which can have had any `TxId`. See
-    /// [`PaymentDetails::get_summary_attribute`].
-    SummaryWithUetr(&'a str, PaymentType, Amount, Currency),
-}
-
-/// Whether a payment has a UETR, and whether it has a `TxId`.
-type OwnIds = [bool; 2];
-
-/// What a payment can share with a resend that has another transfer id.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-pub enum SharedId<'a> {
-    /// `TxId`.
-    Transaction(&'a str),
-    /// `EndToEndId`.
-    EndToEnd(&'a str),
-    /// `InstrId`.
-    Instruction(&'a str),
-    /// The absence of both `TxId` and `EndToEndId`.
-    Absent {
-        /// Whether the payment has a UETR.
-        has_uetr: bool,
-    },
-}
-
-impl SharedId<'_> {
-    /// The `EndToEndId` of a summary that does not have all of it.
-    pub const UNKNOWN_END_TO_END_ID: Self = Self::EndToEnd("");
-    /// The `TxId` and `InstrId` of a summary whose only known id is its UETR.
-    pub const UNKNOWN_TRANSACTION_ID: Self = Self::Transaction("");
+    /// `TxId`, and whether the payment has a UETR.
+    TransactionId(&'a str, bool),
+    /// [`PaymentDetails::get_end_to_end_prefix`], unless that id is a placeholder.
+    EndToEndId(&'a [u8], Amount, Currency),
+    /// The digest of `MsgId`, and an `EndToEndId` that is no placeholder.
+    Message([u8; 8], &'a str),
+    /// The content digest, if `EndToEndId` is a placeholder.
+    Content([u8; 8]),
+    /// Replaces [`Self::Content`] in a record without a content digest.
+    UnknownContent(Amount, Currency),
+    /// The digests of `MsgId` and of the content, and whether `EndToEndId` is no placeholder.
+    MessageContent([u8; 8], [u8; 8], bool),
+    /// `InstrId` and [`PaymentDetails::get_own_ids`], unless the payment has both of those.
+    InstructionId(&'a str, [bool; 2], Amount, Currency),
+    /// The digest of `MsgId`, and `EndToEndId`, of a record without UETR and `TxId`.
+    MessageWithoutOwnId([u8; 8], &'a str, Amount, Currency),
+    /// [`PaymentDetails::get_end_to_end_prefix`] of a summary with a UETR, which omits its `TxId`.
+    SummaryWithUetr(&'a [u8], Amount, Currency),
 }
 
 /// The records to read of one bank.
@@ -122,23 +65,6 @@ pub struct PaymentLookup {
     pub ids: Vec<TransferId>,
     /// Secondary keys, each with the largest number of records to read.
     pub keys: BTreeMap<PaymentKey, usize>,
-    /// Those of `keys` to which [`Self::MAX_READ_COST`] applies, each with the number of records
-    /// that are read regardless.
-    pub budgeted_keys: BTreeMap<PaymentKey, usize>,
-    /// Secondary keys for [`PaymentRecords::listings`].
-    pub listed_keys: BTreeSet<PaymentKey>,
-    /// Whether to read [`PaymentRecords::activation_time_ms`].
-    pub needs_activation_time: bool,
-}
-
-impl PaymentLookup {
-    /// No further block is read for [`Self::budgeted_keys`] once their blocks have this cost.
-    pub const MAX_READ_COST: u64 = 1 << 18;
-
-    /// Returns the cost of reading and verifying a block with `event_count` events.
-    pub fn compute_read_cost(event_count: u64) -> u64 {
-        event_count + 16
-    }
 }
 
 /// The result of a [`PaymentLookup`], among the transfers that a region sent or received.
@@ -152,17 +78,6 @@ pub struct PaymentRecords {
     pub block_times_ms: BTreeMap<u64, u64>,
     /// The newest records of each key that has any, newest first.
     pub by_key: BTreeMap<PaymentKey, Vec<TransferRecord>>,
-    /// For each key whose limit or budget was reached: the index entries that were not read.
-    pub unread_positions: BTreeMap<PaymentKey, Vec<Position>>,
-    /// For each listed key that has records: the id and amount of all of them, or `None` if reading
-    /// those takes longer than looking up [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) ids.
-    pub listings: BTreeMap<PaymentKey, Option<Vec<(TransferId, Amount)>>>,
-    /// The ids that other regions have confirmed as used there.
-    pub remotely_used_ids: BTreeSet<TransferId>,
-    /// The Unix time at which the region left protocol version 1, if it has ever had that.
-    pub activation_time_ms: Option<u64>,
-    /// Whether the leader runs an earlier release, which cannot check a [`Precondition`].
-    pub has_earlier_leader: bool,
 }
 
 /// A write's requirement that its bank has recorded no payment with any of `keys` above `height`.
@@ -182,24 +97,30 @@ pub fn is_placeholder(id: &str) -> bool {
     word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
 }
 
-impl<'a> PaymentAttribute<'a> {
-    /// Returns [`Self::WithoutOrigin`]. All ids that a summary may lack have one attribute.
-    pub fn from_end_to_end_id(payment_type: PaymentType, id: &'a str, is_received: bool) -> Self {
-        let id = if id.len() > MAX_KEY_ID_BYTES { "" } else { id };
-        Self::WithoutOrigin(payment_type, id, is_received)
+impl PaymentKey {
+    /// The key of each payment that debits a region which is not its bank's in the trust root.
+    pub const REMOTE_DEBIT: Self = Self([0; 16]);
+    /// No record has this key. It tells a [`Precondition`] from one with the keys of release 0.3.
+    pub const VERSION_MARKER: Self = Self([1; 16]);
+
+    /// Returns the key of a received transfer whose sender is not a founding bank. It is scoped by
+    /// the receiving bank.
+    pub fn from_unlisted_sender(id: TransferId) -> Self {
+        Self::from_value(&("unlisted sender", id))
     }
 
-    /// Returns [`Self::MessageContent`].
-    pub fn from_origin(origin: PaymentOrigin, has_end_to_end_id: bool) -> Self {
-        let PaymentOrigin { message_digest, content_digest, is_flagged, .. } = origin;
-        Self::MessageContent { message_digest, content_digest, is_flagged, has_end_to_end_id }
-    }
-
-    /// Returns the key of the payments that have the attribute.
-    pub fn compute_key(self) -> PaymentKey {
+    /// Returns the hash of the encoding of `value`.
+    pub fn from_value(value: &impl Serialize) -> Self {
         let mut bytes = Vec::new();
-        postcard::to_extend(&self, &mut bytes).expect("a vector has no size limit");
-        PaymentKey(*Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"))
+        postcard::to_extend(value, &mut bytes).expect("a vector has no size limit");
+        Self(*Sha256::digest(bytes).first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+impl PaymentAttribute<'_> {
+    /// Returns the key of the payments that have the attribute, `payment_type` and `is_flagged`.
+    pub fn compute_key(self, payment_type: PaymentType, is_flagged: bool) -> PaymentKey {
+        PaymentKey::from_value(&("payment", payment_type, is_flagged, self))
     }
 }
 
@@ -219,37 +140,20 @@ impl PaymentDetails {
         self.instruction_id.as_deref().filter(|id| !is_placeholder(id))
     }
 
-    /// Returns whether a UETR or a `TxId` is known, so that the transfer id is independent of
-    /// `MsgId`.
+    /// Returns the first bytes of `EndToEndId`, which even a summary that shortens it has.
+    pub fn get_end_to_end_prefix(&self) -> &[u8] {
+        let id = self.summary.as_ref().map_or(&self.end_to_end_id, |it| &it.end_to_end_prefix);
+        &id.as_bytes()[..id.len().min(MAX_PAYMENT_ID_LENGTH)]
+    }
+
+    /// Returns whether a UETR or a `TxId` is known.
     pub fn has_own_id(&self) -> bool {
         self.uetr.is_some() || self.get_transaction_id().is_some()
     }
 
-    /// Returns [`PaymentAttribute::WithoutOrigin`], if only the transfer id can show the `MsgId`.
-    pub fn get_attribute_without_origin(&self, is_received: bool) -> Option<PaymentAttribute<'_>> {
-        (self.origin.is_none() && !self.has_own_id()).then(|| {
-            PaymentAttribute::from_end_to_end_id(
-                self.payment_type,
-                &self.end_to_end_id,
-                is_received,
-            )
-        })
-    }
-
-    /// Returns the attribute of the summaries that can be this payment with a UETR. All ids that such
-    /// a summary may lack have one attribute.
-    pub fn get_summary_attribute(
-        &self,
-        amount: Amount,
-        currency: Currency,
-    ) -> PaymentAttribute<'_> {
-        let id = Some(self.end_to_end_id.as_str()).filter(|id| id.len() <= MAX_PAYMENT_ID_LENGTH);
-        PaymentAttribute::SummaryWithUetr(
-            id.unwrap_or_default(),
-            self.payment_type,
-            amount,
-            currency,
-        )
+    /// Returns whether the message was flagged as a possible duplicate.
+    pub fn is_flagged(&self) -> bool {
+        self.origin.is_some_and(|origin| origin.is_flagged)
     }
 
     /// Returns whether a settlement date can identify the payment without being recorded.
@@ -263,119 +167,47 @@ impl PaymentDetails {
     }
 
     /// Returns whether a UETR is known, and whether a `TxId` is.
-    pub fn get_own_ids(&self) -> OwnIds {
+    pub fn get_own_ids(&self) -> [bool; 2] {
         [self.uetr.is_some(), self.get_transaction_id().is_some()]
     }
 
-    /// Returns a digest of `MsgId` and the transaction that is independent of the transfer id.
-    pub fn compute_fingerprint(&self, origin: PaymentOrigin) -> [u8; 8] {
-        let instruction_id =
-            self.instruction_id.as_deref().filter(|_| self.get_end_to_end_id().is_none());
-        let mut hasher = Sha256::new_with_prefix(origin.message_digest);
-        hasher.update(origin.content_digest);
-        hasher.update([&self.end_to_end_id, instruction_id.unwrap_or_default()].join("\0"));
-        *hasher.finalize().first_chunk().expect("SHA-256 has 32 bytes")
-    }
-
-    /// Returns what a flagged payment with `own_ids` shares with an original that has none of them.
-    pub fn get_flagged_attribute(
-        &self,
-        origin: PaymentOrigin,
-        own_ids: OwnIds,
-        (amount, currency): (Amount, Currency),
-    ) -> PaymentAttribute<'_> {
-        match self.get_end_to_end_id() {
-            Some(id) => PaymentAttribute::FlaggedEndToEndId(
-                id,
-                own_ids,
-                self.payment_type,
-                amount,
-                currency,
-            ),
-            None => PaymentAttribute::FlaggedContent(origin.content_digest, own_ids),
-        }
-    }
-
-    /// Iterates over the ids other than the UETR.
-    pub fn list_shared_ids(&self) -> impl Iterator<Item = SharedId<'_>> {
-        let transaction_id = self.get_transaction_id().map(SharedId::Transaction);
-        let end_to_end_id = self.get_end_to_end_id().map(SharedId::EndToEnd);
-        let absence = (transaction_id.is_none() && end_to_end_id.is_none())
-            .then_some(SharedId::Absent { has_uetr: self.uetr.is_some() });
-        let instruction_id = self.get_instruction_id().map(SharedId::Instruction);
-        [transaction_id, end_to_end_id, instruction_id, absence].into_iter().flatten()
+    /// Returns the attributes of the payment's record.
+    pub fn list_attributes(&self, amount: Amount, currency: Currency) -> Vec<PaymentAttribute<'_>> {
+        use PaymentAttribute::*;
+        let (prefix, own_ids) = (self.get_end_to_end_prefix(), self.get_own_ids());
+        let id = self.summary.as_ref().map_or(&self.end_to_end_id, |it| &it.end_to_end_prefix);
+        let has_id = !is_placeholder(id);
+        let instruction_id = self.get_instruction_id().filter(|_| own_ids != [true, true]);
+        let mut attributes = vec![
+            self.get_transaction_id().map(|id| TransactionId(id, self.uetr.is_some())),
+            has_id.then_some(EndToEndId(prefix, amount, currency)),
+            instruction_id.map(|id| InstructionId(id, own_ids, amount, currency)),
+        ];
+        attributes.extend(match self.origin {
+            Some(PaymentOrigin { message_digest: message, content_digest, .. }) => [
+                Some(if has_id { Message(message, id) } else { Content(content_digest) }),
+                Some(MessageContent(message, content_digest, has_id)),
+                (!self.has_own_id()).then_some(MessageWithoutOwnId(message, id, amount, currency)),
+            ],
+            None => [
+                (!has_id).then_some(UnknownContent(amount, currency)),
+                (self.summary.is_some() && self.uetr.is_some())
+                    .then_some(SummaryWithUetr(prefix, amount, currency)),
+                None,
+            ],
+        });
+        attributes.into_iter().flatten().collect()
     }
 }
 
 impl Transfer {
     /// Returns the secondary keys, which only a transfer from an ISO 20022 message has.
     pub fn list_payment_keys(&self) -> Vec<PaymentKey> {
-        let Some(payment) = self.get_payment() else {
+        let Some(payment) = self.get_payment().filter(|it| !it.is_duplicate()) else {
             return Vec::new();
         };
-        let (payment_type, amount, currency) = (payment.payment_type, self.amount, self.currency);
-        let flagged_origin = payment.origin.filter(|origin| origin.is_flagged);
-        let mut attributes = Vec::from_iter(payment.get_attribute_without_origin(false));
-        if payment.uetr.is_none() {
-            attributes.push(PaymentAttribute::TransferId(self.id));
-        }
-        let origin_without_id = payment.origin.filter(|_| !payment.has_own_id());
-        let create_message_attribute = |origin: PaymentOrigin, receiver| {
-            PaymentAttribute::Message(origin.message_digest, &payment.end_to_end_id, receiver)
-        };
-        attributes.extend(origin_without_id.map(|origin| create_message_attribute(origin, None)));
-        if payment.is_duplicate() {
-            return attributes.into_iter().map(PaymentAttribute::compute_key).collect();
-        }
-        let has_end_to_end_id = payment.get_end_to_end_id().is_some();
-        attributes
-            .extend(payment.origin.map(|it| PaymentAttribute::from_origin(it, has_end_to_end_id)));
-        if payment.end_to_end_id.is_empty() {
-            let id = SharedId::UNKNOWN_END_TO_END_ID;
-            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
-        }
-        // A summary does not show whether its payment had a `TxId`.
-        let may_have_own_id = payment.has_own_id() || payment.summary.is_some();
-        if may_have_own_id && !has_end_to_end_id {
-            let receivers = [None, Some(self.credit_account.bank())];
-            attributes.extend(receivers.map(PaymentAttribute::OwnIdWithPlaceholder));
-        }
-        if payment.summary.is_some() && payment.uetr.is_some() && !has_end_to_end_id {
-            let id = SharedId::UNKNOWN_TRANSACTION_ID;
-            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
-        }
-        if payment.summary.is_some() && payment.uetr.is_some() && payment.rejection_code.is_none() {
-            attributes.push(payment.get_summary_attribute(amount, currency));
-        }
-        for id in payment.list_shared_ids() {
-            attributes.push(PaymentAttribute::IdWithAmount(id, payment_type, amount, currency));
-            if let Some(origin) = flagged_origin {
-                attributes.push(PaymentAttribute::FlaggedIdWithContent(id, origin.content_digest));
-                let attribute =
-                    PaymentAttribute::FlaggedIdWithAmount(id, payment_type, amount, currency);
-                attributes.extend(matches!(id, SharedId::Transaction(_)).then_some(attribute));
-            }
-            let is_other_id = match id {
-                SharedId::Transaction(_) => payment.uetr.is_some(),
-                SharedId::EndToEnd(_) => may_have_own_id,
-                SharedId::Instruction(_) | SharedId::Absent { .. } => false,
-            };
-            attributes.extend(is_other_id.then_some(PaymentAttribute::OtherId(id)));
-        }
-        if let Some(origin) = flagged_origin {
-            attributes
-                .push(PaymentAttribute::FlaggedFingerprint(payment.compute_fingerprint(origin)));
-            attributes.push(payment.get_flagged_attribute(
-                origin,
-                payment.get_own_ids(),
-                (amount, currency),
-            ));
-        }
-        if let Some(origin) = origin_without_id {
-            attributes.push(PaymentAttribute::Fingerprint(payment.compute_fingerprint(origin)));
-            attributes.push(create_message_attribute(origin, Some(self.credit_account.bank())));
-        }
-        attributes.into_iter().map(PaymentAttribute::compute_key).collect()
+        let attributes = payment.list_attributes(self.amount, self.currency).into_iter();
+        attributes.map(|it| it.compute_key(payment.payment_type, payment.is_flagged())).collect()
     }
 }
 

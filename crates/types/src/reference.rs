@@ -59,8 +59,8 @@ pub struct PaymentDetails {
     pub digest: [u8; 8],
     /// The four-character reason code, if the payment was rejected for its message.
     pub rejection_code: Option<String>,
-    /// From version 3, if the ids alone may not identify the payment. It selects the variant of the
-    /// encoding.
+    /// From version 3. Release 0.3 omitted it where the ids alone identified the payment. It selects
+    /// the variant of the encoding.
     #[serde(skip)]
     pub origin: Option<PaymentOrigin>,
     /// Present if the payment is kept as a summary.
@@ -79,8 +79,8 @@ pub struct PaymentOrigin {
     pub settlement_day: Option<u32>,
     /// Whether the message was flagged as a possible duplicate, so that its original may follow.
     pub is_flagged: bool,
-    /// Without UETR and `TxId`: the number of such payments with this `EndToEndId` in the message,
-    /// recorded or not. Otherwise 0.
+    /// 0, except in a record of release 0.3 without UETR and `TxId`: the number of such payments with
+    /// this `EndToEndId` in the message.
     pub sibling_count: u16,
 }
 

@@ -11,7 +11,7 @@ import pytest
 from local_cluster import LocalCluster, run_zledger
 
 from zledger import Client, Config, InvalidReceiptError, TrustRoot
-from zledger.iso20022 import add_missing_receipts, check_proven_statuses, parse_status_report
+from zledger.iso20022 import check_proven_statuses, parse_status_report
 from zledger.receipts import ProvenEvents
 
 EXAMPLE = (Path(__file__).parents[3] / "examples" / "pacs.008.xml").read_text()
@@ -21,6 +21,12 @@ def build_message(cluster: LocalCluster) -> bytes:
     payer, payee = cluster.open_account("sg", 1, "200"), cluster.open_account("sg", 2)
     text = EXAMPLE.replace("sg:1:1001", payer).replace("fra:17:3003", payee)
     return re.sub("<UETR>[^<]*", f"<UETR>{uuid4()}", text).encode()
+
+
+def build_distinct_message(cluster: LocalCluster) -> bytes:
+    """Return a payment that shares no id with the other tests' payments, as a flagged one must."""
+    unique_id = rb"\g<1>" + uuid4().hex.encode()
+    return re.sub(b"(<(?:MsgId|InstrId|EndToEndId)>)[^<]*", unique_id, build_message(cluster))
 
 
 def test_receipts_of_a_report_are_kept(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -54,14 +60,9 @@ def test_changed_report_or_message_is_not_proven(cluster: LocalCluster) -> None:
         with pytest.raises(InvalidReceiptError):
             check_proven_statuses(parse_status_report(xml), sent, events)
 
-    completed = add_missing_receipts(
-        parse_status_report(without_evidence), lambda it: bank.get_transfer("sg", it)
-    )
-    assert completed.transactions == report.transactions
-
 
 def test_copy_and_flagged_payment_are_verified(cluster: LocalCluster) -> None:
-    bank, message = cluster.create_client("bank-1"), build_message(cluster)
+    bank, message = cluster.create_client("bank-1"), build_distinct_message(cluster)
     for flag, expected in [
         (b"<CpyDplct>COPY</CpyDplct>", ("RJCT", "AG03")),
         (b"<PssblDplct>true</PssblDplct>", ("ACSC", None)),
@@ -170,9 +171,7 @@ def test_payment_with_the_last_expiry_time_matches_its_receipt(cluster: LocalClu
 
 
 def test_payment_that_may_be_a_resend_is_reported_as_unpaid(cluster: LocalCluster) -> None:
-    # The other tests' payments have the example's ids, and would be candidates too.
-    unique_id = rb"\g<1>" + uuid4().hex.encode()
-    original = re.sub(b"(<(?:MsgId|InstrId|EndToEndId)>)[^<]*", unique_id, build_message(cluster))
+    original = build_distinct_message(cluster)
     resend = re.sub(b"<UETR>[^<]*", f"<UETR>{uuid4()}".encode(), original)
     resend = resend.replace(b"</GrpHdr>", b"<PssblDplct>true</PssblDplct></GrpHdr>")
     resend = resend.replace(b"<MsgId>", b"<MsgId>R")
@@ -181,3 +180,15 @@ def test_payment_that_may_be_a_resend_is_reported_as_unpaid(cluster: LocalCluste
         [item] = bank.submit_iso20022("sg", original).transactions
     assert (item.status, item.reason, item.outcome) == ("PDNG", "DUPL", None)
     assert item.detail.startswith("nothing was paid")
+
+
+def test_mix_of_pending_and_rejected_payments_has_no_group_status(cluster: LocalCluster) -> None:
+    bank, message = cluster.create_client("bank-1"), build_distinct_message(cluster)
+    assert bank.submit_iso20022("sg", message).group_status == "ACSC"
+    [payment] = re.findall(b"<CdtTrfTxInf>.*</CdtTrfTxInf>", message, re.DOTALL)
+    copy = re.sub(b"<UETR>[^<]*", f"<UETR>{uuid4()}".encode(), payment)
+    message = message.replace(payment, copy + re.sub(b"<UETR>[^<]*</UETR>", b"", payment))
+    message = message.replace(b"<NbOfTxs>1", b"<PssblDplct>true</PssblDplct><NbOfTxs>2")
+    report = bank.submit_iso20022("sg", b"<AppHdr/>" + message)
+    assert [item.reason for item in report.transactions] == ["DUPL", "FF01"]
+    assert report.group_status is None

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-use zledger_types::{Administration, BankId, DebitScope, Principal};
+use zledger_types::{
+    Administration, BankId, DebitScope, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
+};
 
 use super::{Caller, Shared};
 use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
@@ -22,7 +24,20 @@ pub(crate) async fn get_directory<B: Backend>(
     // This read makes the next one linearizable.
     let directory = service.read_directory().await?;
     let administration = service.backend.get_administration();
-    let remote_senders = BTreeSet::new();
+    let mut remote_senders = BTreeSet::new();
+    if service.renderer.genesis.protocol_version() < ProtocolVersion::V4
+        && !matches!(principal, Principal::Bank(_))
+    {
+        let banks = Vec::from_iter(directory.list_banks().filter(|&(bank, home_region)| {
+            home_region != service.region && !administration.debit_scopes.contains_key(&bank)
+        }));
+        for (bank, _) in banks {
+            let keys = [(PaymentKey::REMOTE_DEBIT, 1)].into();
+            let records =
+                service.backend.find_payments(bank, PaymentLookup { ids: Vec::new(), keys });
+            remote_senders.extend((!records.await?.by_key.is_empty()).then_some(bank));
+        }
+    }
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
     let render = move |renderer: &Renderer| {
         Ok(render_directory(renderer, &administration, &remote_senders, principal))

@@ -5,7 +5,6 @@
 
 mod payments;
 mod queries;
-mod search;
 
 use axum::{
     Extension,
@@ -84,12 +83,13 @@ pub(crate) async fn send_message<B: Backend>(
         Err(reason) => Err(reason),
     };
     let (genesis, region) = (service.renderer.genesis.clone(), service.region);
+    let version = service.backend.get_administration().protocol_version;
     let time = convert_time(service.backend.get_unix_ms());
     let encode = move || {
         let receipts = answer.iter().flat_map(|(_, it)| it).map(encode_base64).collect();
         let report = StatusReport { original, transactions: answer.map(|(it, _)| it), receipts };
         let id = Uuid::new_v4();
-        Ok(report.encode(ReportContext { id, time, genesis: &genesis, region }))
+        Ok(report.encode(ReportContext { id, time, genesis: &genesis, region, version }))
     };
     let reply = service.run_job(item_count, encode).await?;
     Ok(attach_permit(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response(), permit).await)

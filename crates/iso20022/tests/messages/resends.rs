@@ -4,7 +4,7 @@ use uuid::Uuid;
 use zledger_iso20022::{
     ReportContext, SavedReport, StatusReport, TransactionSummary, parse_message,
 };
-use zledger_types::{ProtocolVersion, RegionId};
+use zledger_types::{DebitScope, RegionId};
 
 use crate::chain::Chain;
 use crate::support::{
@@ -28,169 +28,216 @@ pub fn format_flagged_message(transactions: &[String]) -> String {
     message.replace("</GrpHdr>", "<PssblDplct>1</PssblDplct></GrpHdr>")
 }
 
-pub fn create_latest_ledger() -> Ledger {
-    Ledger { version: ProtocolVersion::LATEST, ..Ledger::new() }
+pub fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
+    let date = format!("<IntrBkSttlmDt>2026-03-{day:02}</IntrBkSttlmDt><ChrgBr>");
+    [format_payment(ids).replace("<ChrgBr>", &date)]
 }
 
-pub fn list_ledgers() -> impl Iterator<Item = Ledger> {
-    ProtocolVersion::list_supported().map(|version| Ledger { version, ..Ledger::new() })
+/// Returns the statuses of `messages` on a new ledger.
+fn submit_messages<const COUNT: usize>(messages: [&String; COUNT]) -> [String; COUNT] {
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    let statuses = messages.map(|it| chain.submit_message(&ledger, it));
+    assert_eq!(chain.count_settled(), statuses.concat().matches("ACSC").count(), "{messages:?}");
+    assert_eq!(messages.map(|it| chain.submit_message(&ledger, it)), statuses, "{messages:?}");
+    statuses
+}
+
+/// The ids of an original and of its flagged resend, a replacement in the resend, and the status of the
+/// one that arrives second. The resend has another `MsgId` unless the replacement restores it.
+pub const COPIES: [([&str; 2], [&str; 2], &str); 15] = [
+    (["EndToEndId=E TxId=T UETR=1", "EndToEndId=F TxId=T"], ["12.50", "7"], "RJCT AM05"),
+    (["EndToEndId=E TxId=T", "EndToEndId=F TxId=T UETR=1"], ["12.50", "7"], "RJCT AM05"),
+    (["EndToEndId=E TxId=T UETR=1", "EndToEndId=F TxId=T UETR=2"], ["12.50", "7"], "PDNG DUPL"),
+    (["EndToEndId=E UETR=1", "EndToEndId=E UETR=2"], ["Erika", "Max"], "PDNG DUPL"),
+    (["EndToEndId=E UETR=1", "EndToEndId=E TxId=T"], ["CCCCDEFF", "BBBBSGSG"], "PDNG DUPL"),
+    (["EndToEndId=E TxId=T-1", "EndToEndId=E TxId=T-2"], ["", ""], "PDNG DUPL"),
+    (["EndToEndId=NOTPROVIDED UETR=1", "EndToEndId=NOTPROVIDED UETR=2"], ["", ""], "PDNG DUPL"),
+    (["EndToEndId=NOTPROVIDED TxId=T-1", "EndToEndId=NONREF TxId=T-2"], ["", ""], "PDNG DUPL"),
+    (["EndToEndId=NA InstrId=I UETR=1", "EndToEndId=NA InstrId=I UETR=2"], ["", ""], "PDNG DUPL"),
+    (
+        ["EndToEndId=NA InstrId=I UETR=1", "EndToEndId=E InstrId=I TxId=T"],
+        ["Erika", "Max"],
+        "PDNG DUPL",
+    ),
+    (
+        ["EndToEndId=E InstrId=I TxId=T", "EndToEndId=NA InstrId=I UETR=1"],
+        ["Erika", "Max"],
+        "PDNG DUPL",
+    ),
+    (["EndToEndId=NA TxId=T-1", "EndToEndId=E TxId=T-2 UETR=1"], ["M-2", "M-1"], "PDNG DUPL"),
+    (["EndToEndId=E TxId=T-1", "EndToEndId=NA TxId=T-2 UETR=1"], ["M-2", "M-1"], "PDNG DUPL"),
+    (["EndToEndId=E UETR=1", "EndToEndId=F UETR=2"], ["M-2", "M-1"], "ACSC"),
+    (
+        ["EndToEndId=NA InstrId=I UETR=1", "EndToEndId=NA InstrId=I UETR=2"],
+        ["Erika", "Max"],
+        "ACSC",
+    ),
+];
+
+/// Returns the messages of an item of [`COPIES`]. The resend is dated `day`, and its original 1 March.
+pub fn format_copies([original, resend]: [&str; 2], [old, new]: [&str; 2], day: u8) -> [String; 2] {
+    let resend = format_flagged_message(&format_dated_payment(resend, day)).replace(old, new);
+    [format_message(&format_dated_payment(original, 1)), resend]
 }
 
 #[test]
-fn an_overtaken_batch_is_paid_once_and_blocks_no_other_batch() {
-    for (end_to_end_id, later_ids) in [("NOTPROVIDED", ""), ("WAGES", "UETR=a#")] {
-        let format_batch = |ids: &str, name: &str| {
-            let payment = format_payment(&format!("EndToEndId={end_to_end_id} {ids}"));
-            let format_item = |index| {
-                let payment = payment.replace("Erika", &format!("{name} {index}"));
-                payment.replace("0#", &format!("{index}")).replace("0a#", &format!("a{index}"))
-            };
-            Vec::from_iter((10..40).map(format_item))
-        };
-        let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-        chain.submit_message(&ledger, &format_flagged_message(&format_batch("UETR=#", "Erika")));
-        let statuses = chain.submit_message(&ledger, &format_message(&format_batch("", "Erika")));
-        assert_eq!(statuses, ["RJCT AM05"; 30].join(", "));
-        chain.submit_message(
-            &ledger,
-            &format_message(&format_batch(later_ids, "Max")).replace("M-1", "M-3"),
-        );
-        assert_eq!(chain.count_settled(), 60);
-    }
-}
-
-#[test]
-fn a_payment_with_too_many_candidates_is_not_paid() {
-    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let format_dated = |ids: &str, day: u8| {
-        let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt><ChrgBr>");
-        [format_payment(&format!("EndToEndId=RENT {ids}")).replace("<ChrgBr>", &date)]
-    };
-    let resends = Vec::from_iter((0..20).map(|index| {
-        let [resend] = format_dated(&format!("UETR={index}"), if index == 0 { 2 } else { 1 });
-        resend.replace("Erika", &index.to_string())
-    }));
-    chain.submit_message(&ledger, &format_flagged_message(&resends));
-    assert_eq!(chain.count_settled(), 20);
-    assert_eq!(chain.submit_message(&ledger, &format_message(&format_dated("", 2))), "PDNG DUPL");
-}
-
-#[test]
-fn an_original_is_not_paid_after_a_resend_that_replaced_its_id() {
-    for shared_ids in ["EndToEndId=E", "EndToEndId=NOTPROVIDED InstrId=I"] {
-        for name in ["UETR", "TxId"] {
-            let [original, resend] =
-                [1, 2].map(|it| [format_payment(&format!("{shared_ids} {name}={it}"))]);
-            let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-            let messages = [format_flagged_message(&resend), format_message(&original)];
-            let statuses = messages.map(|it| chain.submit_message(&ledger, &it));
-            assert_eq!(statuses, ["ACSC", "PDNG DUPL"], "{shared_ids} {name}");
+fn a_flagged_resend_with_other_ids_is_paid_once_in_either_order() {
+    for (ids, replacement, expected) in COPIES {
+        for day in [1, 2] {
+            let [original, resend] = format_copies(ids, replacement, day);
+            assert_eq!(submit_messages([&original, &resend]), ["ACSC", expected], "{ids:?}");
+            assert_eq!(submit_messages([&resend, &original]), ["ACSC", expected], "{ids:?}");
         }
     }
 }
 
 #[test]
-fn a_payment_that_shares_only_the_instruction_id_of_a_flagged_one_settles() {
-    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let flagged = format_payment("InstrId=1 EndToEndId=NOTPROVIDED UETR=1");
-    chain.submit_message(&ledger, &format_flagged_message(&[flagged]));
-    for ids in ["InstrId=1 EndToEndId=E TxId=T", "InstrId=1 EndToEndId=NOTPROVIDED"] {
-        let message = format_message(&[format_payment(ids).replace("Erika", "Max")]);
-        assert_eq!(chain.submit_message(&ledger, &message), "ACSC", "{ids}");
+fn message_id_and_end_to_end_id_are_a_key_whatever_the_amount_is() {
+    let [original, resend] =
+        format_copies(["EndToEndId=E UETR=1", "EndToEndId=E UETR=2"], ["12.50", "7"], 1);
+    for (message_id, expected) in [("M-1", "PDNG DUPL"), ("M-2", "ACSC")] {
+        let resend = resend.replace("M-2", message_id);
+        assert_eq!(submit_messages([&original, &resend]), ["ACSC", expected]);
+        assert_eq!(submit_messages([&resend, &original]), ["ACSC", expected]);
     }
+}
+
+#[test]
+fn no_copy_of_a_rejected_payment_is_paid() {
+    for (ids, replacement, expected) in COPIES.into_iter().filter(|it| it.2 != "ACSC") {
+        let [original, resend] = format_copies(ids, replacement, 1);
+        for [first, second] in [[&original, &resend], [&resend, &original]] {
+            let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
+            assert_eq!(chain.submit_message(&Ledger::new(), first), "RJCT AM04");
+            chain.max_settled_count = None;
+            assert_eq!(chain.submit_message(&Ledger::new(), second), expected, "{ids:?}");
+        }
+    }
+}
+
+#[test]
+fn unflagged_payments_conflict_only_by_a_transaction_id_without_a_uetr() {
+    for (ids, replacement, status) in COPIES {
+        let [first, second] = format_copies(ids, replacement, 1);
+        let second = second.replace("<PssblDplct>1", "<PssblDplct>0");
+        let expected = if status == "RJCT AM05" { status } else { "ACSC" };
+        assert_eq!(submit_messages([&first, &second]), ["ACSC", expected], "{ids:?}");
+    }
+}
+
+#[test]
+fn a_withheld_payment_is_paid_without_its_flag_and_a_rejected_copy_is_not() {
+    for (ids, replacement, status) in COPIES.into_iter().filter(|it| it.2 != "ACSC") {
+        let ([original, resend], mut chain) =
+            (format_copies(ids, replacement, 1), Chain::default());
+        let unflagged = resend.replace("<PssblDplct>1", "<PssblDplct>0");
+        let statuses =
+            [original, resend, unflagged].map(|it| chain.submit_message(&Ledger::new(), &it));
+        assert_eq!(statuses[2], if status == "RJCT AM05" { status } else { "ACSC" }, "{ids:?}");
+    }
+}
+
+#[test]
+fn a_recurring_payment_settles_on_a_later_day_than_a_flagged_one() {
+    let flagged = format_flagged_message(&format_dated_payment("EndToEndId=RENT UETR=1", 1));
+    let next = format_message(&format_dated_payment("EndToEndId=RENT UETR=2", 2));
+    let undated = format_message(&[format_payment("EndToEndId=RENT UETR=3")]);
+    assert_eq!(submit_messages([&flagged, &next, &undated]), ["ACSC", "ACSC", "PDNG DUPL"]);
+}
+
+/// Returns payments with one `EndToEndId` and amount, whose UETRs are `numbers`.
+fn format_payroll(numbers: std::ops::Range<u8>, day: u8) -> Vec<String> {
+    numbers
+        .flat_map(|it| format_dated_payment(&format!("EndToEndId=WAGES UETR={it}"), day))
+        .collect()
+}
+
+#[test]
+fn a_flagged_resend_completes_its_message_and_an_overtaken_batch_is_paid_once() {
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    chain.submit_message(&ledger, &format_message(&format_payroll(0..20, 1)));
+    for (message, expected) in [
+        (format_flagged_message(&format_payroll(0..30, 1)), "ACSC"),
+        (format_message(&format_payroll(30..60, 1)), "PDNG DUPL"),
+        (format_message(&format_payroll(60..90, 2)), "ACSC"),
+    ] {
+        assert_eq!(chain.submit_message(&ledger, &message), [expected; 30].join(", "));
+    }
+    assert_eq!(chain.count_settled(), 60);
+}
+
+#[test]
+fn a_payment_is_withheld_if_records_of_its_key_are_unread() {
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    let resends = [format_payroll(0..1, 2), format_payroll(1..20, 1)].concat();
+    chain.submit_message(&ledger, &format_flagged_message(&resends));
+    assert_eq!(chain.count_settled(), 20);
+    assert_eq!(
+        chain.submit_message(&ledger, &format_message(&format_payroll(20..21, 2))),
+        "PDNG DUPL"
+    );
 }
 
 #[test]
 fn two_copies_in_one_message_are_paid_once() {
     let copies = ["EndToEndId=E TxId=T", "EndToEndId=E TxId=T UETR=1"].map(format_payment);
     let reversed = [copies[1].clone(), copies[0].clone()];
-    for ledger in list_ledgers() {
-        for (order, is_recorded) in [(&copies, false), (&copies, true), (&reversed, true)] {
-            let mut chain = Chain::default();
-            if is_recorded {
-                chain.submit_message(&ledger, &format_message(&order[..1]));
-            }
-            assert_eq!(chain.submit_message(&ledger, &format_message(order)), "ACSC, RJCT AM05");
+    let without_transaction_id = format_payment("EndToEndId=E UETR=1");
+    for (order, recorded) in [
+        (&copies, None),
+        (&reversed, None),
+        (&copies, Some(&copies[0])),
+        (&reversed, Some(&reversed[0])),
+        (&reversed, Some(&without_transaction_id)),
+    ] {
+        let (ledger, mut chain) = (Ledger::new(), Chain::default());
+        if let Some(recorded) = recorded {
+            chain.submit_message(&ledger, &format_message(std::slice::from_ref(recorded)));
         }
+        assert_eq!(chain.submit_message(&ledger, &format_message(order)), "ACSC, RJCT AM05");
     }
 }
 
 #[test]
-fn an_edited_payment_at_another_index_is_not_paid_again() {
-    for ledger in list_ledgers() {
-        for (ids, addition) in [
-            ("EndToEndId=E", "<IntrBkSttlmDt>2026-03-01</IntrBkSttlmDt><ChrgBr>"),
-            ("EndToEndId=E InstrId=I", "<Purp><Cd>RENT</Cd></Purp><ChrgBr>"),
-        ] {
-            let (mut chain, payment) = (Chain::default(), format_payment(ids));
-            let resend = format_message(&[payment.replace("<ChrgBr>", addition)]);
-            let original = format_message(&[payment.replace("12.50", "0"), payment]);
-            chain.submit_message(&ledger, &original);
-            assert_eq!(chain.submit_message(&ledger, &resend), "PDNG DUPL", "{ids}");
-        }
+fn the_debit_scope_decides_where_a_new_payment_is_paid() {
+    use DebitScope::{Any, Home, HomeChecked};
+    let home = format_payment("EndToEndId=E UETR=1");
+    let remote = home.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+    let id = format!("00000001{}", &UETR[8..]).parse::<Uuid>().unwrap().into();
+    let [paid, refused, withheld] = ["ACSC", "PDNG NARR", "PDNG DUPL"];
+    // The other regions lack the payment, have it, and do not answer.
+    for (scope, region_index, is_flagged, expected_statuses) in [
+        (Home, 0, true, [paid; 3]),
+        (Home, 1, false, [refused; 3]),
+        (HomeChecked, 0, false, [paid, withheld, withheld]),
+        (HomeChecked, 1, false, [refused; 3]),
+        (Any, 1, false, [paid; 3]),
+        (Any, 1, true, [paid, withheld, withheld]),
+        (Any, 0, true, [paid, withheld, withheld]),
+    ] {
+        let payments = [[&home, &remote][usize::from(region_index)].clone()];
+        let message =
+            if is_flagged { format_flagged_message(&payments) } else { format_message(&payments) };
+        let statuses = [Some(Vec::new()), Some(vec![id]), None].map(|remote_ids| {
+            let mut chain =
+                Chain { region_index, debit_scope: Some(scope), remote_ids, ..Chain::default() };
+            let status = chain.submit_message(&Ledger::new(), &message);
+            assert_eq!(chain.records.len(), usize::from(status == paid));
+            status
+        });
+        assert_eq!(statuses, expected_statuses, "{scope:?} {region_index} {is_flagged}");
     }
 }
 
 #[test]
-fn a_payment_whose_instruction_id_is_its_position_is_not_paid_again() {
-    let format_item = |index: usize| format_payment(&format!("EndToEndId=NONE InstrId={index}"));
-    for (ledger, invalid_count) in list_ledgers().flat_map(|it| {
-        [1, 500].map(|count| (Ledger { version: it.version, ..Ledger::new() }, count))
-    }) {
-        let (mut chain, mut payments) =
-            (Chain::default(), Vec::from_iter((0..=invalid_count).map(format_item)));
-        payments[..invalid_count].iter_mut().for_each(|it| *it = it.replace("12.50", "0"));
-        chain.submit_message(&ledger, &format_message(&payments));
-        let status = chain.submit_message(&ledger, &format_message(&[format_item(0)]));
-        assert_eq!((&*status, chain.count_settled()), ("PDNG DUPL", 1), "{}", ledger.version);
-        // Beside the paid payment, an equal one is a correction.
-        payments[0] = format_item(0);
-        chain.submit_message(&ledger, &format_message(&payments));
-        assert_eq!(chain.count_settled(), 2, "{}", ledger.version);
-    }
-}
-
-#[test]
-fn a_received_payment_at_another_index_is_not_paid_again() {
-    for ledger in list_ledgers() {
-        let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
-        let remote = payment.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
-        let original = format_message(&[remote.replace("12.50", "0"), remote]);
-        assert_eq!(chain.submit_message(&ledger, &original), "RJCT AM01, ACSC");
-        assert_eq!(chain.submit_message(&ledger, &format_message(&[payment])), "PDNG DUPL");
-    }
-}
-
-#[test]
-fn equal_payments_never_get_each_other_s_status() {
-    for ledger in list_ledgers() {
-        for ids in ["EndToEndId=E InstrId=I-#", "EndToEndId=E"] {
-            let format_item = |index: u8| format_payment(&ids.replace('#', &index.to_string()));
-            let payments = Vec::from_iter((0..12).map(format_item));
-            let mut chain = Chain { max_settled_count: Some(10), ..Chain::default() };
-            chain.submit_message(&ledger, &format_message(&payments));
-            let is_identified = ids.contains('#') && ledger.version > ProtocolVersion::V1;
-            let expected = [if is_identified { "RJCT AM04" } else { "PDNG DUPL" }; 2].join(", ");
-            let subset = format_message(&payments[10..]);
-            assert_eq!(chain.submit_message(&ledger, &subset), expected, "{ids}");
-            let statuses = chain.submit_message(&ledger, &subset.replace(">I-", ">J-"));
-            assert_eq!(statuses, "PDNG DUPL, PDNG DUPL", "{ids}");
-        }
-    }
-}
-
-#[test]
-fn a_payment_that_is_rejected_for_its_index_stays_rejected() {
-    for ledger in list_ledgers() {
-        let first = format_payment("EndToEndId=E InstrId=1");
-        let second = format_payment("EndToEndId=E InstrId=2").replace("12.50", "7");
-        let (mut chain, both) = (Chain::default(), [first, second]);
-        let statuses = [&both[..1], &both[1..], &both, &both[1..]]
-            .map(|it| chain.submit_message(&ledger, &format_message(it)));
-        assert_eq!(statuses, ["ACSC", "RJCT AM05", "ACSC, RJCT AM05", "RJCT AM05"]);
-        let renewed = format_message(&both).replace("<InstrId>", "<InstrId>R-");
-        let statuses = chain.submit_message(&ledger, &renewed);
-        assert_eq!((&*statuses, chain.count_settled()), ("ACSC, RJCT AM05", 1));
+fn a_payment_outside_the_home_region_keeps_its_status_there_and_is_not_paid_at_home() {
+    let home = format_message(&[format_payment("EndToEndId=E UETR=1")]);
+    let remote = home.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
+    for (region_index, message, expected) in [(1, &remote, "ACSC"), (0, &home, "PDNG DUPL")] {
+        let mut chain = Chain { region_index, ..Chain::default() };
+        chain.record_message(&Ledger::new(), &remote);
+        assert_eq!(chain.submit_message(&Ledger::new(), message), expected);
+        assert_eq!(chain.records.len(), 1);
     }
 }
 
@@ -228,202 +275,16 @@ fn a_resend_may_have_the_elements_of_any_schema_version() {
 }
 
 #[test]
-fn a_flagged_resend_is_refused_until_its_original_arrives_at_version_2() {
-    let mut chain = Chain::default();
-    let original = format_message(&[format_payment("EndToEndId=E TxId=T UETR=1")]);
-    let resend = format_flagged_message(&[format_payment("EndToEndId=E TxId=T")]);
-    let statuses = [&resend, &original, &resend].map(|it| chain.submit_message(&Ledger::new(), it));
-    assert_eq!(statuses, ["503", "ACSC", "RJCT AM05"]);
-}
-
-/// A known issue: to prevent it, every payment with a `TxId` would have to wait for the upgrade.
-#[test]
-#[should_panic(expected = "both copies are paid")]
-fn concurrent_unflagged_copies_are_paid_once_under_a_leader_of_an_earlier_release() {
-    let paid_ids = ["EndToEndId=E TxId=T UETR=1", "EndToEndId=E TxId=T"].map(|ids| {
-        // Each lookup precedes both submissions, and the leader checks no precondition.
-        let mut chain = Chain { has_earlier_leader: true, ..Chain::default() };
-        chain.submit_message(&Ledger::new(), &format_message(&[format_payment(ids)]));
-        (chain.count_settled() == 1).then(|| chain.records[0].transfer.id)
-    });
-    // Any leader pays equal transfer ids once.
-    assert!(
-        !matches!(paid_ids, [Some(first), Some(second)] if first != second),
-        "both copies are paid"
-    );
-}
-
-#[test]
-fn an_equal_payment_with_its_own_uetr_and_end_to_end_id_settles_after_a_flagged_one() {
-    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let flagged = format_payment("InstrId=1 EndToEndId=NOTPROVIDED UETR=1");
-    chain.submit_message(&ledger, &format_flagged_message(&[flagged]));
-    let message = format_message(&[format_payment("InstrId=1 EndToEndId=E UETR=2")]);
-    assert_eq!(chain.submit_message(&ledger, &message), "ACSC");
-}
-
-#[test]
-fn a_corrected_payment_is_told_from_an_equal_one_by_its_instruction_id() {
-    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let [first, second, renewed] =
-        [1, 2, 3].map(|id| format_payment(&format!("EndToEndId=E InstrId={id}")));
-    let invalid = second.replace("12.50", "0");
-    for (payments, expected_statuses, expected_count) in [
-        (vec![&first, &invalid], "ACSC, RJCT AM01", 1),
-        (vec![&second], "PDNG DUPL", 1),
-        (vec![&first], "ACSC", 1),
-        (vec![&renewed, &invalid], "ACSC, RJCT AM01", 1),
-        (vec![&first, &second], "ACSC, ACSC", 2),
-        (vec![&second], "ACSC", 2),
-        (vec![&renewed], "ACSC", 2),
-    ] {
-        let message = format_message(&Vec::from_iter(payments.into_iter().cloned()));
-        let statuses = chain.submit_message(&ledger, &message);
-        assert_eq!((&*statuses, chain.count_settled()), (expected_statuses, expected_count));
-    }
-    let (mut chain, rejected) = (Chain::default(), second.replace("CCCCDEFF", "ZZZZDEFF"));
-    chain.submit_message(&ledger, &format_message(&[first, rejected]));
-    assert_eq!(chain.submit_message(&ledger, &format_message(&[second])), "PDNG DUPL");
-}
-
-/// A known issue: it equals a resend with a renewed `InstrId`, whose status every release promises.
-#[test]
-#[should_panic(expected = "an unpaid payment is reported as settled")]
-fn a_payment_that_repeats_a_whole_message_is_told_apart_by_its_instruction_id() {
-    let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-    let [_, status] = ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"]
-        .map(|ids| chain.submit_message(&ledger, &format_message(&[format_payment(ids)])));
-    assert!(
-        status != "ACSC" || chain.count_settled() == 2,
-        "an unpaid payment is reported as settled"
-    );
-}
-
-pub fn format_dated_payment(ids: &str, day: u8) -> [String; 1] {
-    let date = format!("<IntrBkSttlmDt>2026-03-{day:02}</IntrBkSttlmDt><ChrgBr>");
-    [format_payment(ids).replace("<ChrgBr>", &date)]
-}
-
-#[test]
-fn a_flagged_resend_with_a_renewed_date_is_paid_once() {
-    for (original_ids, resend_ids) in [
-        ("EndToEndId=NOTPROVIDED", "EndToEndId=NOTPROVIDED UETR=1"),
-        ("InstrId=I EndToEndId=E TxId=T-1", "InstrId=I EndToEndId=E TxId=T-2 UETR=1"),
-    ] {
-        for (ledger, message_id) in
-            ["M-1", "M-2"].into_iter().flat_map(|id| list_ledgers().map(move |it| (it, id)))
-        {
-            let mut chain = Chain::default();
-            chain.submit_message(&ledger, &format_message(&format_dated_payment(original_ids, 1)));
-            let resend = format_flagged_message(&format_dated_payment(resend_ids, 2));
-            let resend = resend.replace("M-2", message_id);
-            let status = chain.submit_message(&create_latest_ledger(), &resend);
-            let is_duplicate = match ledger.version {
-                // A summary has no `TxId` that could contradict the resend's.
-                ProtocolVersion::V1 => original_ids.contains("TxId"),
-                version => version >= ProtocolVersion::V3 && message_id == "M-1",
-            };
-            assert_eq!(status, if is_duplicate { "RJCT AM05" } else { "PDNG DUPL" }, "{resend}");
-        }
-    }
-}
-
-#[test]
-fn a_flagged_resend_that_adds_or_drops_its_end_to_end_id_is_paid_once() {
-    for [original, resend] in [
-        ["NOTPROVIDED", "E"],
-        ["E", "NOTPROVIDED"],
-        ["NOTPROVIDED InstrId=I TxId=T-1", "E InstrId=I TxId=T-2"],
-        ["E TxId=T-1", "NOTPROVIDED TxId=T-2"],
-    ] {
-        let original = format_message(&format_dated_payment(&format!("EndToEndId={original}"), 1));
-        let [payment] = format_dated_payment(&format!("EndToEndId={resend} UETR=1"), 1);
-        let resend = format_flagged_message(&[payment]).replace("M-2", "M-1");
-        let distinct = resend.replace("Erika", "Max").replace("00000001", "00000002");
-        for messages in [[&original, &resend], [&resend, &original]] {
-            let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-            assert_eq!(messages.map(|it| chain.submit_message(&ledger, it)), ["ACSC", "PDNG DUPL"]);
-        }
-        let (ledger, mut chain) = (create_latest_ledger(), Chain::default());
-        assert_eq!([&original, &distinct].map(|it| chain.submit_message(&ledger, it)), ["ACSC"; 2]);
-    }
-}
-
-#[test]
-fn a_flagged_resend_that_overtakes_its_original_is_paid_once_at_every_version() {
-    for ids in [["", "UETR=1"], ["TxId=T UETR=1", "TxId=T UETR=2"], ["TxId=T-1", "TxId=T-2"]] {
-        let [original, resend] = ids.map(|ids| [format_payment(&format!("EndToEndId=E {ids}"))]);
-        for ledger in list_ledgers() {
-            let mut chain = Chain::default();
-            chain.submit_message(&ledger, &format_flagged_message(&resend));
-            chain.submit_message(&ledger, &format_message(&original));
-            assert_eq!(chain.count_settled(), 1, "{} {ids:?}", ledger.version);
-        }
-    }
-}
-
-#[test]
-fn a_flagged_payment_that_may_be_new_is_refused_before_version_3() {
-    let mut chain = Chain::default();
-    let [first, second] =
-        [1, 2].map(|day| format_dated_payment(&format!("EndToEndId=RENT TxId=T-{day}"), day));
-    chain.submit_message(&Ledger::new(), &format_message(&first));
-    let statuses = [first, second]
-        .map(|it| chain.submit_message(&Ledger::new(), &format_flagged_message(&it)));
-    assert_eq!(statuses, ["ACSC", "503"]);
-}
-
-#[test]
-fn a_rejected_flagged_payment_settles_when_it_is_repeated_with_new_ids() {
-    for ids in ["InstrId=I-# TxId=T-# UETR=#", "UETR=#", "TxId=T-#"] {
-        let [first, second] = ["1", "2"]
-            .map(|it| [format_payment(&format!("EndToEndId=E {}", ids.replace('#', it)))]);
-        let ledger = create_latest_ledger();
-        let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
-        assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&first)), "RJCT AM04");
-        chain.max_settled_count = None;
-        let repetition = format_message(&second);
-        assert_eq!(chain.submit_message(&ledger, &repetition.replace("M-1", "M-2")), "PDNG DUPL");
-        assert_eq!(chain.submit_message(&ledger, &repetition), "ACSC", "{ids}");
-    }
-}
-
-#[test]
-fn an_original_is_not_paid_after_its_flagged_resend_was_rejected() {
-    for ids in [["", "UETR=1"], ["TxId=T UETR=1", "TxId=T"], ["TxId=T UETR=1", "TxId=T UETR=2"]] {
-        let [original, resend] = ids.map(|ids| [format_payment(&format!("EndToEndId=E {ids}"))]);
-        let ledger = create_latest_ledger();
-        let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
-        assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&resend)), "RJCT AM04");
-        chain.max_settled_count = None;
-        let original = format_message(&original);
-        assert_eq!(chain.submit_message(&ledger, &original), "PDNG DUPL", "{ids:?}");
-        assert_eq!(chain.submit_message(&ledger, &original.replace("Erika", "Max")), "ACSC");
-    }
-}
-
-/// A known issue: the original equals the repetition that a rejection asks for.
-#[test]
-#[should_panic(expected = "a rejected payment is paid")]
-fn an_original_is_not_paid_after_a_rejected_resend_that_replaced_its_uetr_and_message_id() {
-    let [original, resend] = [1, 2].map(|id| [format_payment(&format!("EndToEndId=E UETR={id}"))]);
-    let ledger = create_latest_ledger();
-    let mut chain = Chain { max_settled_count: Some(0), ..Chain::default() };
-    assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&resend)), "RJCT AM04");
-    chain.max_settled_count = None;
-    chain.submit_message(&ledger, &format_message(&original));
-    assert_eq!(chain.count_settled(), 0, "a rejected payment is paid");
-}
-
-#[test]
 fn an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2() {
-    let (mut chain, payment) = (Chain::default(), format_payment("EndToEndId=E"));
-    let (ledger, other) = (Ledger::new(), format_message(&[payment.replace("Erika", "Max")]));
-    chain.submit_message(&ledger, &format_message(&[payment.replace("12.50", "0"), payment]));
-    let transactions = Ok(chain.create_reports(&ledger, &other).unwrap());
+    let (ledger, mut chain) = (Ledger::new(), Chain::default());
+    let [other, resend] =
+        format_copies(["EndToEndId=E UETR=1", "EndToEndId=E UETR=2"], ["", ""], 1);
+    chain.submit_message(&ledger, &resend);
+    let transactions = Ok(chain.create_reports(&ledger, &other));
     let original = parse_message(other.as_bytes()).unwrap().header;
     let (id, time, region) = (Uuid::nil(), ledger.time, RegionId(0));
-    let context = ReportContext { id, time, genesis: &ledger.genesis, region };
+    let context =
+        ReportContext { id, time, genesis: &ledger.genesis, region, version: ledger.version };
     let bytes = StatusReport { original, transactions, receipts: Vec::new() }.encode(context);
 
     let report = SavedReport::parse(&bytes).unwrap();

@@ -6,7 +6,9 @@ use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, SavedReport, StatusQuery, StatusReport,
     parse_message,
 };
-use zledger_types::{Position, Reason, RegionId, Status, Transfer, TransferRecord};
+use zledger_types::{
+    Position, ProtocolVersion, Reason, RegionId, Status, Transfer, TransferRecord,
+};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
@@ -109,7 +111,7 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
     let by_message = format!("{group}<OrgnlEndToEndId>E-1</OrgnlEndToEndId>");
     let transfers =
         create_transfers(format_message(&vec![format_transaction().replace(UETR, ""); 2]));
-    assert_eq!(answer_query(&by_message, &transfers[..1]), "ACSC");
+    assert_eq!(answer_query(&by_message, &transfers[..1]), "PDNG NARR");
     assert_eq!(answer_query(&by_message, &transfers[1..]), "PDNG NARR");
     assert_eq!(answer_query(&by_message, &transfers), "PDNG NARR");
 }
@@ -132,12 +134,39 @@ fn a_report_keeps_text_and_has_a_group_status() {
         receipts: Vec::new(),
     };
     let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
-    let summary =
-        ReportSummary::parse(&report.encode(ReportContext { id, time, genesis, region })).unwrap();
+    let summary = ReportSummary::parse(&report.encode(ReportContext {
+        id,
+        time,
+        genesis,
+        region,
+        version: ProtocolVersion::LATEST,
+    }))
+    .unwrap();
     assert_eq!((&*summary.group.original_id, &*summary.group.status), ("M-1", "PART"));
     assert_eq!(summary.transactions[0].original_id, "<a> & b");
     assert_eq!(summary.transactions[1].reason.as_deref(), Some("AM12"));
     assert_eq!(summary.transactions[1].detail.as_deref(), Some(reason.detail.trim_end()));
+}
+
+#[test]
+fn a_group_is_partly_accepted_only_if_a_payment_is_settled() {
+    let (ledger, message) = (Ledger::new(), edit_message(&[("12.50", "0")]));
+    let reason = parse_instruction(&message).unwrap_err();
+    let create_report = || parse_query("").create_report(&[], ledger.get_query_context());
+    for (version, expected) in [(ProtocolVersion::V3, "PART"), (ProtocolVersion::V4, "")] {
+        let status = PaymentStatus::Rejected(reason.clone());
+        let rejected = zledger_iso20022::TransactionReport { status, ..create_report() };
+        let report = StatusReport {
+            original: parse_message(message.as_bytes()).unwrap().header,
+            transactions: Ok(vec![create_report(), rejected]),
+            receipts: Vec::new(),
+        };
+        let (id, time, region, genesis) = (Uuid::nil(), ledger.time, RegionId(0), &ledger.genesis);
+        let bytes = report.encode(ReportContext { id, time, genesis, region, version });
+        let summary = ReportSummary::parse(&bytes).unwrap();
+        assert_eq!(summary.group.status, expected);
+        assert!(summary.to_batch_reply().is_ok());
+    }
 }
 
 #[test]
@@ -196,7 +225,13 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
         let report =
             StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
         let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
-        let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+        let bytes = report.encode(ReportContext {
+            id,
+            time,
+            genesis: &ledger.genesis,
+            region,
+            version: ledger.version,
+        });
         ReportSummary::parse(&bytes)
             .unwrap()
             .check_message(message.as_bytes(), |_| Some(&transfer))
@@ -217,10 +252,10 @@ fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
     let query = "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId>\
                  </OrgnlGrpInf><OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>\
                  <OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
-    assert_eq!(answer_query(query, &[]), "PDNG AG09");
+    assert_eq!(answer_query(query, &[]), "PDNG NARR");
     assert_eq!(answer_query(query, &[transfer]), "PDNG NARR");
     let query = query.replace("<OrgnlEndToEndId>NOTPROVIDED", "<OrgnlEndToEndId>E-1");
-    assert_eq!(answer_query(&query, &[]), "PDNG AG09");
+    assert_eq!(answer_query(&query, &[]), "PDNG NARR");
     assert_eq!(
         answer_query(&query, &[crate::versions::create_placeholder_transfer()]),
         "PDNG NARR"
@@ -242,7 +277,13 @@ fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
     let report =
         StatusReport { original, transactions: Ok(vec![transaction]), receipts: Vec::new() };
     let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
-    let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+    let bytes = report.encode(ReportContext {
+        id,
+        time,
+        genesis: &ledger.genesis,
+        region,
+        version: ledger.version,
+    });
     let transfers = [Some(&record.transfer)].into_iter();
     SavedReport::parse(&bytes).unwrap().check_transfers(transfers, &ledger.genesis).unwrap();
 }

@@ -70,7 +70,8 @@ impl IndexRecovery {
     }
 
     fn compute_fingerprint(&self, header_hash: Hash) -> u64 {
-        self.hasher.hash(&header_hash.0)
+        // The suffix makes release 0.3, which has other payment keys, refuse this index.
+        self.hasher.hash(&[&header_hash.0[..], &[1]].concat())
     }
 }
 

@@ -5,17 +5,11 @@ use std::collections::btree_map::Entry;
 use std::io;
 
 use zledger_types::{
-    AdminAction, BankId, Event, Outcome, PaymentAttribute, PaymentKey, PaymentLookup,
-    PaymentRecords, Position, Precondition, ProtocolVersion, Request, RequestKey, TransferRecord,
-    get_unix_ms,
+    BankId, Event, PaymentKey, PaymentLookup, PaymentRecords, Position, Precondition, RequestKey,
+    TransferRecord, get_unix_ms,
 };
 
 use super::{History, HistoryReader, Side, unpack_position};
-
-/// The largest number of records in one of [`PaymentRecords::listings`].
-const MAX_LISTING_LENGTH: usize = 512;
-/// The listings of one lookup may read one block for each of them, and this many more.
-const EXTRA_LISTING_BLOCK_COUNT: usize = 4;
 
 impl History {
     /// Returns the hashes of the secondary keys of `event`.
@@ -26,13 +20,6 @@ impl History {
     }
 
     fn list_payment_keys(&self, event: &Event<'_>) -> Vec<(BankId, PaymentKey)> {
-        if let Event::Request { request, outcome: Outcome::Settled } = event
-            && let Request::Administer(request) = &**request
-            && let AdminAction::ActivateProtocolVersion(version) = request.action
-            && version > ProtocolVersion::V1
-        {
-            return vec![(BankId::TREASURY, PaymentAttribute::Activation.compute_key())];
-        }
         // A refund repeats the transfer of its hold.
         let Some(transfer) = Side::get_key(event).and(event.get_transfer()) else {
             return Vec::new();
@@ -40,13 +27,14 @@ impl History {
         let (sender, receiver) = (transfer.debit_account.bank(), transfer.credit_account.bank());
         let mut keys: Vec<_> =
             transfer.list_payment_keys().into_iter().map(|it| (sender, it)).collect();
-        let payment = transfer.get_payment();
-        let attribute = payment.as_ref().and_then(|it| it.get_attribute_without_origin(true));
-        keys.extend(attribute.map(|attribute| (receiver, attribute.compute_key())));
+        let is_received = matches!(event, Event::Decision { .. });
         // Only the founding banks are certain to be in this region's directory.
-        if matches!(event, Event::Decision { .. }) && !self.genesis.has_bank(sender) {
-            let key = PaymentAttribute::UnlistedSender(transfer.id).compute_key();
-            keys.push((receiver, key));
+        if is_received && !self.genesis.has_bank(sender) {
+            keys.push((receiver, PaymentKey::from_unlisted_sender(transfer.id)));
+        }
+        let region = &self.genesis.regions()[transfer.debit_account.region().index()];
+        if !is_received && transfer.get_payment().is_some() && !region.banks.contains(&sender) {
+            keys.push((sender, PaymentKey::REMOTE_DEBIT));
         }
         keys
     }
@@ -77,35 +65,13 @@ impl HistoryReader<'_> {
                 self.read_block_time(position, &mut records)?;
             }
         }
-        let keys = Vec::from_iter(lookup.keys.iter().filter(|it| *it.1 > 0).map(|it| *it.0));
-        let (mut read_cost, mut charged_height) = (0, None);
+        let keys = Vec::from_iter(lookup.keys.keys().copied());
         for (position, key) in self.list_candidates(bank, &keys)? {
-            let record_count = records.get_by_key(key).len();
-            let is_charged = charged_height != Some(position.height)
-                && lookup.budgeted_keys.get(&key).is_some_and(|&count| record_count >= count);
-            if record_count >= lookup.keys[&key]
-                || (is_charged && read_cost >= PaymentLookup::MAX_READ_COST)
+            if records.get_by_key(key).len() < lookup.keys[&key]
+                && let Some(event) = self.read_candidate(position, bank, key)?
             {
-                records.unread_positions.entry(key).or_default().push(position);
-                continue;
-            }
-            if is_charged {
-                let event_count = self.read_block(position)?.record.header.events.size;
-                read_cost += PaymentLookup::compute_read_cost(event_count);
-                charged_height = Some(position.height);
-            }
-            if let Some(event) = self.read_candidate(position, bank, key)? {
                 let record = self.create_record(position, &event)?;
                 records.by_key.entry(key).or_default().extend(record);
-            }
-        }
-        self.read_listings(bank, &Vec::from_iter(lookup.listed_keys.clone()), &mut records)?;
-        let activation = lookup.needs_activation_time.then_some(PaymentAttribute::Activation);
-        let key = activation.map(PaymentAttribute::compute_key);
-        for (position, key) in self.list_candidates(BankId::TREASURY, key.as_slice())? {
-            if self.read_candidate(position, BankId::TREASURY, key)?.is_some() {
-                let time_ms = self.read_block(position)?.record.header.time_ms;
-                records.activation_time_ms = Some(get_unix_ms(time_ms));
             }
         }
         Ok(records)
@@ -119,46 +85,6 @@ impl HistoryReader<'_> {
         if let Entry::Vacant(entry) = records.block_times_ms.entry(position.height) {
             entry.insert(get_unix_ms(self.read_block(position)?.record.header.time_ms));
         }
-        Ok(())
-    }
-
-    /// Fills [`PaymentRecords::listings`]. A hash collision can add a transfer that lacks the key.
-    fn read_listings(
-        &mut self,
-        bank: BankId,
-        keys: &[PaymentKey],
-        records: &mut PaymentRecords,
-    ) -> io::Result<()> {
-        let (mut counts, mut candidates) = (vec![0; keys.len()], Vec::new());
-        let hashes = self.hash_keys(bank, keys);
-        self.history.index.lookup_batch_with_limit(
-            &hashes,
-            MAX_LISTING_LENGTH + 1,
-            |key_index, packed| {
-                counts[key_index] += 1;
-                candidates.push((unpack_position(packed), key_index));
-            },
-        )?;
-        let create_listing =
-            |&count: &usize| (1..=MAX_LISTING_LENGTH).contains(&count).then(Vec::new);
-        let mut listings = Vec::from_iter(counts.iter().map(create_listing));
-        candidates
-            .retain(|&(it, key_index)| it.height <= self.height() && listings[key_index].is_some());
-        candidates.sort_unstable();
-        // Verifying a full block takes about as long as the lookups that replace one listing.
-        let block_count =
-            candidates.chunk_by(|left, right| left.0.height == right.0.height).count();
-        if block_count > listings.iter().flatten().count() + EXTRA_LISTING_BLOCK_COUNT {
-            listings.fill(None);
-        }
-        for (position, key_index) in candidates {
-            let Some(listing) = &mut listings[key_index] else { continue };
-            let block = self.read_block(position)?;
-            let event = block.get_event(position.index)?;
-            listing.extend(event.get_transfer().map(|transfer| (transfer.id, transfer.amount)));
-        }
-        let items = keys.iter().copied().zip(listings).zip(counts);
-        records.listings.extend(items.filter(|&(_, count)| count > 0).map(|(item, _)| item));
         Ok(())
     }
 

@@ -11,7 +11,9 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashMapExt};
-use zledger_types::{BankId, PaymentKey, Position, Request, RequestKey, Transfer};
+use zledger_types::{
+    BankId, PaymentAttribute, PaymentKey, Position, Request, RequestKey, Transfer,
+};
 
 use super::Submission;
 use super::batcher::Origin;
@@ -57,7 +59,9 @@ impl RecentKeys {
 
     /// Records the secondary keys of `transfer`, which the submission `origin` has at `height`.
     pub fn record_payment(&mut self, origin: Origin, transfer: &Transfer, height: u64) {
-        for key in transfer.list_payment_keys() {
+        let amount_key =
+            transfer.get_payment().map(|it| compute_amount_key(transfer, it.is_flagged()));
+        for key in transfer.list_payment_keys().into_iter().chain(amount_key) {
             let key = (transfer.debit_account.bank(), key);
             self.reserve_entry(height).payments.insert(key, (height, origin));
         }
@@ -68,9 +72,13 @@ impl RecentKeys {
     pub fn has_guarded_key(&self, origin: Origin, submission: &Submission) -> bool {
         let Submission { covered_height, requests, guarded_keys } = submission;
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let mut added_keys = Vec::new();
+        if !guarded_keys.is_empty() && !guarded_keys.contains(&PaymentKey::VERSION_MARKER) {
+            added_keys.extend(requests.iter().flat_map(list_substitute_keys));
+        }
         self.list_generations(*covered_height).any(|generation| {
-            let mut entries =
-                guarded_keys.iter().filter_map(|&it| generation.payments.get(&(bank, it)));
+            let keys = guarded_keys.iter().chain(&added_keys);
+            let mut entries = keys.filter_map(|&it| generation.payments.get(&(bank, it)));
             entries.any(|(height, other)| height > covered_height && *other != origin)
         })
     }
@@ -105,6 +113,25 @@ impl RecentKeys {
             self.raise_floor(newest.last_height);
         }
     }
+}
+
+fn compute_amount_key(transfer: &Transfer, is_flagged: bool) -> PaymentKey {
+    PaymentKey::from_value(&("amount", transfer.amount, transfer.currency, is_flagged))
+}
+
+/// A replica of release 0.3 guards keys that this leader does not record. Returns keys of all payments
+/// that release 0.3 can take for a copy of `request`, each of which has its amount.
+fn list_substitute_keys(request: &Request) -> Vec<PaymentKey> {
+    let Request::Transfer(transfer) = request else { return Vec::new() };
+    let Some(payment) = transfer.get_payment() else { return Vec::new() };
+    let mut keys = vec![compute_amount_key(transfer, true)];
+    if payment.is_flagged() || !payment.has_own_id() {
+        keys.push(compute_amount_key(transfer, false));
+    }
+    let id = payment.get_transaction_id();
+    let attribute = id.map(|id| PaymentAttribute::TransactionId(id, payment.uetr.is_none()));
+    keys.extend(attribute.map(|it| it.compute_key(payment.payment_type, false)));
+    keys
 }
 
 #[cfg(test)]

@@ -17,9 +17,7 @@ impl Node {
     pub(super) fn forward_submissions(&mut self, status: Status, ports: &impl Ports) {
         let Some(leader) = status.leader else { return };
         for (submission_id, submission) in self.submissions.take_unsent() {
-            if (leader != self.context.replica() && submission.is_member_command())
-                || (!submission.guarded_keys.is_empty() && self.context.lacks_payment_keys(leader))
-            {
+            if leader != self.context.replica() && submission.is_member_command() {
                 self.submissions.handle_answer(submission_id, Err(SubmitError::StaleLookup));
                 continue;
             }

@@ -5,8 +5,8 @@ use std::io;
 use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{
-    Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, ProtocolVersion,
-    Receipt, RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
+    Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
+    RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
 };
 
 use super::Service;
@@ -99,24 +99,27 @@ impl<P: Ports> Service<P> {
         bank: BankId,
         lookup: PaymentLookup,
     ) -> Result<PaymentRecords, ServiceError> {
-        let item_count = lookup.ids.len() + lookup.keys.len() + lookup.listed_keys.len();
+        let item_count = lookup.ids.len() + lookup.keys.len();
         let item_count = lookup.keys.values().fold(item_count, |count, &limit| count.max(limit));
-        let records = self
-            .read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
-            .await?;
-        Ok(PaymentRecords { has_earlier_leader: self.context.has_earlier_leader(), ..records })
+        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
+            .await
     }
 
-    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
-    /// It fails if a connected region does not answer. Local payments must settle without the others.
+    /// Returns those of `ids` under which `bank` has sent a transfer from another region. It fails
+    /// unless each of those answers.
     pub async fn find_remotely_used_ids(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<TransferId>, ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
-        if view.administration.protocol_version < ProtocolVersion::V3 {
-            return Ok(Vec::new());
+        let regions = || context.genesis.region_ids().filter(|&it| it != context.region());
+        let create_error = |region| {
+            let name = context.genesis.get_region_name(region);
+            ServiceError::Unavailable(format!("{name} has not answered"))
+        };
+        if let Some(region) = regions().find(|&it| !self.is_connected_to(it)) {
+            return Err(create_error(region));
         }
         // It covers the callee's read, the round trip and one retransmission, and the ids.
         let timeout_us = context.settings.get_request_timeout_us()
@@ -128,19 +131,11 @@ impl<P: Ports> Service<P> {
             self.ports.send(CallInput::Start { to, call, timeout_us, reply });
             (region, receiver)
         };
-        let regions = context.genesis.region_ids().filter(|&it| self.is_connected_to(it));
         let mut used_ids = Vec::new();
-        for (region, receiver) in Vec::from_iter(regions.map(start_call)) {
+        for (region, receiver) in Vec::from_iter(regions().map(start_call)) {
             match receiver.await {
                 Ok(CallResult::UsedIds(ids)) => used_ids.extend(ids),
-                _ if !self.is_connected_to(region) => {}
-                _ => {
-                    return Err(ServiceError::Unavailable(format!(
-                        "{} has not answered whether it has the original of a flagged payment, and \
-                         its link is not autonomous; nothing was submitted, so resend the message",
-                        context.genesis.get_region_name(region)
-                    )));
-                }
+                _ => return Err(create_error(region)),
             }
         }
         Ok(used_ids)

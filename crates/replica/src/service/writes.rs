@@ -208,10 +208,9 @@ impl<P: Ports> Service<P> {
     ) -> Result<(), ServiceError> {
         submission.guarded_keys = precondition.keys.clone();
         let is_met = precondition.keys.is_empty()
-            || (!self.context.has_earlier_leader()
-                && self.read_history(precondition.keys.len(), |reader| {
-                    reader.meets_precondition(bank, precondition)
-                })?);
+            || self.read_history(precondition.keys.len(), |reader| {
+                reader.meets_precondition(bank, precondition)
+            })?;
         let cause = "payments with the same ids may have been recorded meanwhile";
         is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
     }

@@ -1,9 +1,8 @@
 //! The atomically replaced list of an index's runs.
 //!
-//! The fingerprints are in a trailer, so releases 0.1 and 0.2 can use the index. They drop the
-//! trailer with their first change, and the index is then built again. A replica may return to such
-//! a release, which needs an index that covers its snapshot. So the earlier manifest and its runs
-//! stay until the new index is as high, and until then its manifest has another name.
+//! The index of an earlier release has other keys, and is built again. A replica may return to that
+//! release, which needs an index that covers its snapshot. So the earlier manifest and its runs stay
+//! until the new index is as high, and until then its manifest has another name.
 
 use std::io;
 
@@ -17,6 +16,9 @@ use crate::format::{
 };
 
 const MAGIC: Magic = *b"ZLIDXMAN";
+/// The version of the derivation of keys, in the second parameter of the header. Releases up to 0.3
+/// write 0 there, and ignore it.
+const KEY_VERSION: u64 = 1;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 #[derive(Default)]
@@ -25,7 +27,7 @@ pub(super) struct Manifest {
     pub durable_height: u64,
     /// The caller's fingerprint of those entries.
     pub fingerprint: u64,
-    /// The highest durable height of a manifest that was discarded for lack of a trailer.
+    /// The highest durable height of a manifest that was discarded as that of an earlier release.
     pub discarded_height: u64,
     pub next_run_id: u64,
     pub runs: Vec<RunDescriptor>,
@@ -109,7 +111,8 @@ impl Manifest {
         let runs = self.runs.iter().map(|run| (run.fingerprint, run.has_bound_pages)).collect();
         let trailer = encode_value(&Trailer { fingerprint, discarded_height, runs });
         let temporary_name = format_manifest_name(index_name) + TEMPORARY_SUFFIX;
-        let mut file = StoredFile::create(disk, &temporary_name, MAGIC, [bytes.len() as u64, 0])?;
+        let mut file =
+            StoredFile::create(disk, &temporary_name, MAGIC, [bytes.len() as u64, KEY_VERSION])?;
         bytes.extend(compute_checksum([0, HEADER_SIZE], &bytes));
         let checksum = compute_checksum([0, HEADER_SIZE + bytes.len() as u64], &trailer);
         file.write_at(HEADER_SIZE, &[&bytes[..], &trailer, &checksum].concat())?;
@@ -123,10 +126,10 @@ impl Manifest {
         Self::read(disk, &format_manifest_name(index_name)).map(drop)
     }
 
-    /// Nothing identifies the runs of a manifest without a trailer, so it is read as an empty one.
-    /// Also returns the ids of the runs that the file lists.
+    /// A manifest of an earlier release is read as an empty one. Also returns the ids of the runs
+    /// that the file lists.
     fn read(disk: &dyn Disk, name: &str) -> io::Result<(Self, Vec<u64>)> {
-        let (file, [size, _]) = StoredFile::open(disk, name, MAGIC)?;
+        let (file, [size, key_version]) = StoredFile::open(disk, name, MAGIC)?;
         let report_malformed = || file.report_corruption(HEADER_SIZE, "malformed manifest");
         let size = (size as usize).saturating_add(CHECKSUM_SIZE);
         let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
@@ -142,6 +145,10 @@ impl Manifest {
         let trailer = decode_value(&trailer).filter(|it: &Trailer| it.runs.len() == runs.len());
         let Trailer { fingerprint, discarded_height, runs: bindings } =
             trailer.ok_or_else(report_malformed)?;
+        if key_version != KEY_VERSION {
+            let discarded_height = discarded_height.max(durable_height);
+            return Ok((Self { discarded_height, next_run_id, ..Self::default() }, run_ids));
+        }
         let describe_run = |((id, page_count), (fingerprint, has_bound_pages))| RunDescriptor {
             id,
             page_count,

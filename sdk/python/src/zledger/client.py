@@ -36,7 +36,7 @@ from .errors import (
     UnknownKeyError,
     ZledgerError,
 )
-from .iso20022 import StatusReport, add_missing_receipts, check_proven_statuses, parse_status_report
+from .iso20022 import StatusReport, check_proven_statuses, parse_status_report
 from .models import (
     Account,
     AccountAction,
@@ -166,7 +166,6 @@ class Client:
         with _report_unknown_outcome():
             report = parse_status_report(body)
             check_status_report(body, message)
-            report = add_missing_receipts(report, lambda it: self.get_transfer(region, it))
             events = self._verify_receipts(report.receipts, region, deadline)
             check_proven_statuses(report, message, events)
             if any(item.outcome for item in report.transactions):

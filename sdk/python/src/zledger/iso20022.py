@@ -1,7 +1,6 @@
 """The pacs.002 status report that answers an ISO 20022 message, and its verification."""
 
-from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from decimal import Decimal, InvalidOperation
 from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError
@@ -12,7 +11,7 @@ from pydantic import ValidationError
 from ._xml_tree import XML_WHITESPACE, parse_message
 from .errors import InvalidReceiptError, InvalidReplyError
 from .events import Event
-from .models import BatchReply, Outcome, Status, Transfer
+from .models import BatchReply, Outcome, Status
 from .receipts import ProvenEvents
 
 STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
@@ -42,6 +41,7 @@ class StatusReport:
     """A pacs.002. A message that is rejected as a whole has its code in `group_reason`."""
 
     group_status: str | None
+    """`None` for a mix of pending and rejected payments."""
     group_reason: str | None
     transactions: list[TransactionStatus]
     xml: bytes = field(repr=False)
@@ -75,7 +75,9 @@ def parse_status_report(xml: bytes) -> StatusReport:
 def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEvents) -> None:
     """Check that `events` prove each status in `report` for its transaction in `message`."""
     statuses = {item.status for item in report.transactions} or {"RJCT"}
-    if report.group_status != (statuses.pop() if len(statuses) == 1 else "PART"):
+    # Before protocol version 4, a mix without a settled payment is `PART` too.
+    mixed = {"PART"} if "ACSC" in statuses else {"PART", None}
+    if report.group_status not in (statuses if len(statuses) == 1 else mixed):
         raise InvalidReplyError(f"GrpSts {report.group_status} is not that of the transactions")
     payments = _list_payments(message)
     if payments and len(report.transactions) not in (0, len(payments)):
@@ -96,29 +98,6 @@ def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEv
         if item.uetr and item.uetr not in _describe_ids(event):
             raise InvalidReceiptError(f"the receipt of UETR {item.uetr} is of another: {event}")
         used_positions.add(position)
-
-
-def add_missing_receipts(
-    report: StatusReport, get_transfer: Callable[[UUID], Transfer]
-) -> StatusReport:
-    """Return `report` with the outcomes and receipts that a replica of release 0.1 omits."""
-    if report.receipts:
-        return report
-    transactions, receipts = list(report.transactions), []
-    for index, item in enumerate(transactions):
-        if item.transfer_id and item.reason != "AM05":
-            transfer = get_transfer(item.transfer_id)
-            # A hold can have ended since the report.
-            is_held = item.status == "PDNG"
-            outcome = Outcome(
-                id=str(transfer.id),
-                status=Status.HELD if is_held else transfer.status,
-                reason=None if is_held else transfer.reason,
-                position=transfer.position,
-            )
-            transactions[index] = replace(item, outcome=outcome)
-            receipts.append(transfer.receipt or "")
-    return replace(report, transactions=transactions, receipts=receipts)
 
 
 def _describe_ids(event: Event) -> str:

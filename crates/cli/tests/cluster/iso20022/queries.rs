@@ -48,7 +48,7 @@ async fn query_must_agree_with_the_payment() {
     for message in [
         format_payment("M-1", "EndToEndId=RENT TxId=T-1")
             .replace("<Cdtr>", &(format_date(1) + "<Cdtr>")),
-        format_payment("M-2", "EndToEndId=NOTPROVIDED InstrId=I-1"),
+        format_payment("M-2", "EndToEndId=NOTPROVIDED InstrId=I-1 TxId=T-2"),
         format_payment("M-3", &format!("EndToEndId=E TxId=T-3 UETR={uetr}")),
     ] {
         assert_eq!(submit_text(&cluster, &message).await, "ACSC");
@@ -62,8 +62,9 @@ async fn query_must_agree_with_the_payment() {
         ("OrgnlTxId=T-1", &invalid_amount, "PDNG NARR"),
         ("OrgnlTxId=T-9", &invalid_amount, "PDNG AG09"),
         ("OrgnlTxId=T-1 OrgnlEndToEndId=NOTPROVIDED", "", "PDNG NARR"),
-        ("OrgnlMsgId=M-2 OrgnlEndToEndId=NOTPROVIDED OrgnlInstrId=I-1", "", "ACSC"),
-        ("OrgnlMsgId=M-2 OrgnlEndToEndId=NOTPROVIDED OrgnlInstrId=I-2", "", "PDNG NARR"),
+        ("OrgnlMsgId=M-2 OrgnlEndToEndId=NOTPROVIDED OrgnlInstrId=I-1", "", "PDNG NARR"),
+        ("OrgnlTxId=T-2 OrgnlEndToEndId=NOTPROVIDED OrgnlInstrId=I-1", "", "ACSC"),
+        ("OrgnlTxId=T-2 OrgnlEndToEndId=NOTPROVIDED OrgnlInstrId=I-2", "", "PDNG NARR"),
         ("ClrSysRef=# OrgnlTxId=T-3", "", "ACSC"),
         ("ClrSysRef=# OrgnlMsgId=M-3 OrgnlEndToEndId=E", "", "ACSC"),
         ("ClrSysRef=# OrgnlTxId=T-1", "", "PDNG NARR"),
@@ -145,10 +146,14 @@ async fn transfer_is_found_although_the_directory_lacks_its_sender() {
 
 #[tokio::test]
 async fn receiver_finds_its_payment_at_any_index_of_a_message() {
-    let (cluster, own) = (start_cluster(1).await, format_transaction("EndToEndId=NOTPROVIDED"));
-    let other = own.replace(BICS[1], BICS[2]);
-    let transactions = [vec![&*other; 300], vec![&*own], vec![&*other; 20]].concat();
+    let (cluster, own) =
+        (start_cluster(1).await, format_transaction("EndToEndId=NOTPROVIDED TxId=T"));
+    let format_other =
+        |_| format_transaction("EndToEndId=NOTPROVIDED UETR").replace(BICS[1], BICS[2]);
+    let others = Vec::from_iter((0..300).map(format_other));
+    let transactions = Vec::from_iter(others.iter().chain([&own]).map(String::as_str));
     submit_text(&cluster, &format_group("M", &transactions)).await;
     let ids = "OrgnlMsgId=M OrgnlEndToEndId=NOTPROVIDED";
     assert_eq!(send_query(&cluster, "bank-2", ids, "").await, "PDNG NARR");
+    assert_eq!(send_query(&cluster, "bank-2", &format!("{ids} OrgnlTxId=T"), "").await, "ACSC");
 }

@@ -59,22 +59,26 @@ pub async fn submit_text(cluster: &TestCluster, message: &str) -> String {
     send_message(cluster.get_client("bank-1"), message.to_owned()).await.unwrap().join(", ")
 }
 
-/// Returns an original and its flagged resend for each way of dropping, adding or replacing an id.
-fn list_changed_resends(prefix: &str) -> Vec<[String; 2]> {
+/// Returns an original, its flagged resend and the status of the later one, for each way of dropping,
+/// adding or replacing an id.
+fn list_changed_resends(prefix: &str) -> Vec<([String; 2], &'static str)> {
     let changes = [
-        ["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=#"],
-        ["EndToEndId=# TxId=#", "EndToEndId=# TxId=# UETR"],
-        ["EndToEndId=#", "EndToEndId=# UETR"],
-        ["EndToEndId=#", "EndToEndId=# TxId=#"],
-        ["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=# UETR"],
-        ["EndToEndId=# UETR", "EndToEndId=# UETR"],
-        ["EndToEndId=# TxId=#", "EndToEndId=# TxId=#B"],
-        ["EndToEndId=NOTPROVIDED InstrId=# UETR", "EndToEndId=NOTPROVIDED InstrId=# UETR"],
+        (["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=#"], "RJCT AM05"),
+        (["EndToEndId=# TxId=#", "EndToEndId=# TxId=# UETR"], "RJCT AM05"),
+        (["EndToEndId=# TxId=#", "EndToEndId=# UETR"], "PDNG DUPL"),
+        (["EndToEndId=# TxId=# UETR", "EndToEndId=# TxId=# UETR"], "PDNG DUPL"),
+        (["EndToEndId=# UETR", "EndToEndId=# UETR"], "PDNG DUPL"),
+        (["EndToEndId=# TxId=#", "EndToEndId=# TxId=#B"], "PDNG DUPL"),
+        (
+            ["EndToEndId=NOTPROVIDED InstrId=# UETR", "EndToEndId=NOTPROVIDED InstrId=# UETR"],
+            "PDNG DUPL",
+        ),
     ];
-    let format_pair = |(index, ids): (usize, [&str; 2])| {
+    let format_pair = |(index, (ids, status)): (usize, ([&str; 2], _))| {
         let name = format!("{prefix}-{index}");
-        let [original, resend] = ids.map(|ids| format_payment(&name, &ids.replace('#', &name)));
-        [original, add_flag(&resend)]
+        let [original, resend] =
+            ids.map(|ids| format_payment(&name, &ids.replace('#', &name)).replace("Erika", &name));
+        ([original, add_flag(&resend)], status)
     };
     changes.into_iter().enumerate().map(format_pair).collect()
 }
@@ -82,11 +86,13 @@ fn list_changed_resends(prefix: &str) -> Vec<[String; 2]> {
 #[tokio::test]
 async fn flagged_resend_with_other_ids_is_paid_once_in_either_order() {
     let (cluster, mut balance) = (start_cluster(1).await, 1000);
-    let reversed = list_changed_resends("B").into_iter().map(|[first, second]| [second, first]);
-    for [first, second] in list_changed_resends("A").into_iter().chain(reversed) {
+    let reversed = list_changed_resends("B")
+        .into_iter()
+        .map(|([first, second], status)| ([second, first], status));
+    for ([first, second], status) in list_changed_resends("A").into_iter().chain(reversed) {
         for _ in 0..2 {
             assert_eq!(submit_text(&cluster, &first).await, "ACSC", "{first}");
-            assert_eq!(submit_text(&cluster, &second).await, "RJCT AM05", "{second}");
+            assert_eq!(submit_text(&cluster, &second).await, status, "{second}");
         }
         balance += 1;
     }
@@ -101,12 +107,12 @@ async fn flagged_resend_that_races_with_its_original_is_paid_once() {
         |index| cluster.pin_client("bank-1", &ReplicaName::new("sg", index)).with_retries(true);
     let clients = [0, 1, 2].map(create_client);
     for round in 0..6 {
-        for pair in list_changed_resends(&format!("R{round}")) {
+        for (pair, status) in list_changed_resends(&format!("R{round}")) {
             let sends = (0..2).map(|it| send_message(&clients[(round + it) % 3], pair[it].clone()));
             let mut statuses =
                 Vec::from_iter(join_all(sends).await.into_iter().flat_map(Result::unwrap));
             statuses.sort();
-            assert_eq!(statuses, ["ACSC", "RJCT AM05"], "{pair:?}");
+            assert_eq!(statuses, ["ACSC", status], "{pair:?}");
             balance += 1;
         }
     }
@@ -118,9 +124,10 @@ async fn reordered_resend_that_races_with_its_original_is_settled() {
     let cluster = start_cluster(3).await;
     let create_client =
         |index| cluster.pin_client("bank-1", &ReplicaName::new("sg", index)).with_retries(true);
-    let (clients, first) = ([0, 1, 2].map(create_client), format_transaction("EndToEndId=NONE"));
-    let second = first.replace("Erika", "Max");
+    let clients = [0, 1, 2].map(create_client);
     for round in 0..100 {
+        let ids = ["EndToEndId=NONE UETR".to_owned(), format!("EndToEndId=NONE TxId=T-{round}")];
+        let [first, second] = ids.map(|ids| format_transaction(&ids));
         let send = async |index: usize| {
             let order =
                 if index.is_multiple_of(2) { [&*first, &second] } else { [&*second, &first] };
@@ -141,13 +148,13 @@ async fn distinct_payments_settle_although_they_share_ids() {
         Vec::from_iter((0..20).map(|_| format_payment("M", "EndToEndId=E TxId=T InstrId=1 UETR")));
     assert_eq!(join_all(messages.iter().map(|it| submit_text(&cluster, it))).await, ["ACSC"; 20]);
     for message in [
-        format_payment("M-1", "EndToEndId=RENT InstrId=1"),
-        format_payment("M-2", "EndToEndId=RENT InstrId=1"),
-        add_flag(&format_payment("M-3", "EndToEndId=WAGE TxId=T InstrId=1 UETR")),
-        format_payment("M-4", "EndToEndId=WAGE InstrId=1 UETR").replace("Erika", "Anna"),
-        add_flag(&format_payment("M-5", "EndToEndId=WAGE UETR").replace("Erika", "Max")),
+        format_payment("M-1", "EndToEndId=RENT InstrId=1 TxId=T-1"),
+        format_payment("M-2", "EndToEndId=RENT InstrId=1 TxId=T-2"),
+        add_flag(&format_payment("M-3", "EndToEndId=WAGE TxId=T-3 InstrId=1 UETR")),
+        format_payment("M-4", "EndToEndId=BONUS InstrId=1 TxId=T-4 UETR"),
+        add_flag(&format_payment("M-5", "EndToEndId=FEE UETR")),
         format_payment("M-6", "EndToEndId=NOTPROVIDED UETR"),
-        add_flag(&format_payment("M-7", "EndToEndId=NOTPROVIDED UETR")),
+        add_flag(&format_payment("M-7", "EndToEndId=NOTPROVIDED UETR").replace("Erika", "Max")),
     ] {
         assert_eq!(submit_text(&cluster, &message).await, "ACSC", "{message}");
     }
@@ -166,7 +173,8 @@ async fn flagged_resend_of_a_rejected_payment_is_not_paid() {
     let original = format_large_payment("EndToEndId=E TxId=T");
     assert_eq!(submit_text(&cluster, &original).await, "RJCT AM04");
     cluster.fund_accounts(&["sg:1:1".into()], 1).await;
-    let [resend, correction] = ["EndToEndId=E TxId=T UETR"; 2].map(format_large_payment);
+    let [resend, correction] =
+        ["EndToEndId=E TxId=T UETR", "EndToEndId=E TxId=U UETR"].map(format_large_payment);
     assert_eq!(submit_text(&cluster, &add_flag(&resend)).await, "RJCT AM05");
     assert_eq!(submit_text(&cluster, &correction).await, "ACSC");
 }
@@ -174,13 +182,11 @@ async fn flagged_resend_of_a_rejected_payment_is_not_paid() {
 #[tokio::test]
 async fn edited_message_pays_each_of_its_payments_once() {
     let cluster = start_cluster(1).await;
-    for (message_id, [first, second], invalid_count) in [
-        ("M-1", ["EndToEndId=NOTPROVIDED InstrId=1", "EndToEndId=NOTPROVIDED InstrId=2"], 1),
-        ("M-2", ["EndToEndId=E InstrId=1", "EndToEndId=E InstrId=2"], 1),
-        ("M-3", ["EndToEndId=NOTPROVIDED"; 2], 1),
-        ("M-4", ["EndToEndId=NOTPROVIDED"; 2], 500),
-    ] {
-        let first = &*format_transaction(first).replace("Erika", "Max");
+    for (index, (ids, invalid_count)) in [("UETR", 1), ("TxId=#", 500)].into_iter().enumerate() {
+        let message_id = &*format!("M-{index}");
+        let [first, second] =
+            ["1", "2"].map(|it| format!("EndToEndId=NOTPROVIDED {}", ids.replace('#', it)));
+        let (first, second) = (&*format_transaction(&first), &*second);
         let (second, invalid) =
             (&*format_transaction(second), first.replace(">1</Intr", ">0.5</Intr"));
         let original = [vec![&*invalid; invalid_count], vec![second]].concat();
@@ -198,18 +204,32 @@ async fn edited_message_pays_each_of_its_payments_once() {
 }
 
 #[tokio::test]
+async fn payment_without_uetr_and_transaction_id_is_not_paid() {
+    let cluster = start_cluster(1).await;
+    for ids in ["EndToEndId=E", "EndToEndId=NOTPROVIDED InstrId=1", "EndToEndId=E TxId=NOTPROVIDED"]
+    {
+        let message = format_payment("M", ids);
+        for message in [add_flag(&message), message] {
+            assert_eq!(submit_text(&cluster, &message).await, "RJCT FF01", "{ids}");
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1000, 0));
+}
+
+#[tokio::test]
 async fn region_that_has_credited_a_payment_does_not_pay_it_again() {
     let cluster = start_cluster(1).await;
     cluster.open_account("fra:1:1", 10).await;
+    cluster.run_text("admin bank set 1 --debit-scope any").await;
     let [original, other] = ["EndToEndId=E TxId=T UETR", "EndToEndId=E TxId=T"]
         .map(|ids| format_payment("M", ids).replace(BICS[1], BICS[2]));
     wait_until("the payment settles", async || submit_text(&cluster, &original).await == "ACSC")
         .await;
-    for resend in [original, add_flag(&other)] {
+    for (resend, expected) in [(original, "DUPL"), (add_flag(&other), "AM05")] {
         let resend = resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
         let report = cluster.get_client("bank-1").send_iso20022("fra", resend).await.unwrap();
         let reason = ReportSummary::parse(&report).unwrap().transactions.remove(0).reason;
-        assert_eq!(reason.as_deref(), Some("AM05"));
+        assert_eq!(reason.as_deref(), Some(expected));
     }
     assert_eq!(cluster.get_balances("fra:3:1").await, (1001, 0));
 }
@@ -241,7 +261,7 @@ async fn malformed_message_copy_and_advice_leave_their_id_unused() {
         (customer, "EndToEndId=A UETR", "<SttlmInf/><SttlmInf/>", "RJCT FF01"),
         (customer, "EndToEndId=B UETR", "<SttlmTmReq>12:00:00</SttlmTmReq>", "RJCT FF01"),
         (customer, "EndToEndId=C UETR", "<CpyDplct>COPY</CpyDplct>", "RJCT AG03"),
-        (customer, "EndToEndId=D", "<CpyDplct>CODU</CpyDplct>", "RJCT AM05"),
+        (customer, "EndToEndId=D TxId=D", "<CpyDplct>CODU</CpyDplct>", "RJCT AG03"),
         (
             institution,
             "EndToEndId=E UETR",
@@ -255,11 +275,6 @@ async fn malformed_message_copy_and_advice_leave_their_id_unused() {
         assert_eq!(submit_text(&cluster, &message).await, "ACSC", "{addition}");
     }
     assert_eq!(cluster.get_balances("sg:2:1").await, (1005, 0));
-}
-
-/// Pays within `sg`, and returns the status of a flagged resend that debits an account in `fra`.
-async fn resend_to_other_region(cluster: &TestCluster) -> String {
-    wait_for_remote_status(cluster, &prepare_remote_resend(cluster).await).await
 }
 
 /// Pays within `sg`, and returns a flagged resend that debits an account in `fra`.
@@ -277,10 +292,12 @@ async fn submit_to_other_region(cluster: &TestCluster, message: &str) -> Result<
     Ok(summary.reason.unwrap_or(summary.status))
 }
 
-/// Starts a cluster whose link stays connected, whatever its delay is.
+/// Starts a cluster in which bank 1 may debit any region, and whose link stays connected whatever its
+/// delay is.
 async fn start_connected_cluster() -> TestCluster {
     let cluster = start_cluster(1).await;
     cluster.open_account("fra:1:1", 100_000).await;
+    cluster.run_text("admin bank set 1 --debit-scope any").await;
     let thresholds = "--silence-timeout-ms 3600000 --rtt-window-ms 3600000 --enter-rtt-ms 2000";
     cluster.run_text(&format!("admin set-link {thresholds}")).await;
     wait_until("the link is connected", async || {
@@ -307,33 +324,47 @@ async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
             .await
             .unwrap();
         let resend = prepare_remote_resend(&cluster).await;
-        assert_eq!(wait_for_remote_status(&cluster, &resend).await, "AM05", "{rtt_ms} ms");
+        assert_eq!(wait_for_remote_status(&cluster, &resend).await, "DUPL", "{rtt_ms} ms");
+        let ids = format!("EndToEndId={} UETR", Uuid::new_v4().simple());
+        let new = add_flag(&format_payment("N", &ids));
+        wait_until("a new payment settles", async || submit_text(&cluster, &new).await == "ACSC")
+            .await;
     }
 }
 
 #[tokio::test]
-async fn flagged_payment_waits_until_a_silent_region_answers_or_its_link_is_autonomous() {
+async fn flagged_payment_is_withheld_while_another_region_is_silent_or_cut_off() {
     let cluster = start_connected_cluster().await;
     let resend = prepare_remote_resend(&cluster).await;
     let replica = cluster.wait_for_leader("sg", None).await;
     cluster.controller.pause(&replica).await.unwrap();
-    let error = submit_to_other_region(&cluster, &resend).await.unwrap_err();
-    assert!(error.to_string().contains("sg has not answered"), "{error}");
+    assert_eq!(wait_for_remote_status(&cluster, &resend).await, "DUPL");
     cluster.controller.resume(&replica).await.unwrap();
-    assert_eq!(wait_for_remote_status(&cluster, &resend).await, "AM05");
 
-    let message = prepare_remote_resend(&cluster).await;
     cluster.run_text("admin set-link --silence-timeout-ms 3000").await;
     cluster.controller.cut(None, false).await.unwrap();
-    assert_eq!(wait_for_remote_status(&cluster, &message).await, "ACSC");
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("fra", "sg").await.mode == LinkMode::Autonomous
+    })
+    .await;
+    assert_eq!(wait_for_remote_status(&cluster, &resend).await, "DUPL");
+    assert_eq!(cluster.get_balances("fra:3:1").await, (1000, 0));
+    let new = prepare_remote_resend(&cluster).await.replace(">true<", ">false<");
+    // This scope accepts that an unflagged resend in another region is paid again.
+    assert_eq!(wait_for_remote_status(&cluster, &new).await, "ACSC");
 }
 
-/// A known issue: each region must settle without the other.
 #[tokio::test]
-#[should_panic(expected = "one UETR is paid in two regions")]
 async fn disconnected_regions_pay_one_uetr_once() {
     let cluster = start_cluster(1).await;
     cluster.open_account("fra:1:1", 1).await;
+    let output =
+        cluster.run_failing("admin bank set 1 --debit-scope any --credential operator").await;
+    assert!(output.contains("HTTP 403"), "{output}");
     cluster.controller.cut(Some(super::REGIONS), false).await.unwrap();
-    assert_ne!(resend_to_other_region(&cluster).await, "ACSC", "one UETR is paid in two regions");
+    let resend = prepare_remote_resend(&cluster).await;
+    for message in [resend.replace(">true<", ">false<"), resend] {
+        assert_eq!(wait_for_remote_status(&cluster, &message).await, "NARR");
+    }
+    assert_eq!(cluster.get_balances("fra:1:1").await, (1, 0));
 }

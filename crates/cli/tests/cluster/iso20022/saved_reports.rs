@@ -58,7 +58,7 @@ async fn each_edit_of_a_saved_report_fails() {
     let query =
         settled.format_status_request().replace(&format!("<OrgnlUETR>{uetr}</OrgnlUETR>"), &ids);
     send_message("bank-1", query).await;
-    for ids in ["", "<TxId>T-3</TxId>", "<InstrId>I-3</InstrId><TxId>NOTPROVIDED</TxId>"] {
+    for ids in ["<TxId>T-3</TxId>", "<InstrId>I-3</InstrId><TxId>T-5</TxId>"] {
         let message = format_message(&[&settled]).replace(&format!("<UETR>{uetr}</UETR>"), ids);
         let (report, _) =
             send_message("bank-1", message.replace(">E<", &format!(">E-{}<", ids.len()))).await;

@@ -23,18 +23,10 @@ async fn each_payment_that_is_reported_as_settled_is_paid_once() {
     let placeholders = replace_uetr(&payment, 2, "<TxId>NOTPROVIDED</TxId>");
     let repeats = replace_uetr(&payment, 2, "<TxId>T-1</TxId>");
     for _ in 0..2 {
-        assert_eq!(send_text(&cluster, &placeholders).await, ["ACSC"; 2]);
+        assert_eq!(send_text(&cluster, &placeholders).await, ["RJCT FF01"; 2]);
         assert_eq!(send_text(&cluster, &repeats).await, ["ACSC", "RJCT AM05"]);
-        assert_eq!(cluster.get_balances("sg:2:1").await, (1030, 0));
+        assert_eq!(cluster.get_balances("sg:2:1").await, (1010, 0));
     }
-    let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{placeholders}</E>");
-    assert_eq!(send_text(&cluster, &flagged).await, ["ACSC"; 2]);
-    // The rejection is final, with or without the flag.
-    for message in [flagged, placeholders] {
-        let message = message.replace("<MsgId>M<", "<MsgId>M-2<");
-        assert_eq!(send_text(&cluster, &message).await, ["RJCT AM05"; 2]);
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (1030, 0));
     cluster.check_invariants().await;
 }
 

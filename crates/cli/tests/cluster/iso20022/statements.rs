@@ -92,6 +92,20 @@ async fn transfer_of_each_route_is_on_exactly_one_statement() {
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn closing_balance_of_a_day_has_the_date_of_that_day() {
+    let cluster = start_cluster(1).await;
+    for (to, expected) in [
+        ("2020-02-01T00:00:00Z", "2020-01-31T23:59:59.999Z"),
+        ("2020-01-31T16:00:00Z", "2020-01-31T16:00:00Z"),
+    ] {
+        let query = format!("from=2020-01-31T00:00:00Z&to={to}&format=camt053");
+        let camt = read_statement(&cluster, "sg:1:1", &query).await;
+        assert_eq!(list_texts(&camt, "<Dt><DtTm>"), ["2020-01-31T00:00:00Z", expected], "{camt}");
+        assert_eq!(list_texts(&camt, "<ToDtTm>"), [to]);
+    }
+}
+
 fn list_texts<'a>(document: &'a str, start_tag: &str) -> Vec<&'a str> {
     document.split(start_tag).skip(1).map(|rest| rest.split('<').next().unwrap()).collect()
 }

@@ -1,20 +1,19 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-use std::{collections::HashMap, sync::Arc};
+use std::collections::HashMap;
 
-use futures_util::future::OptionFuture;
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
-    Instruction, Payment, Route, Router, RoutingContext, create_lookup, create_search,
-    extend_lookup, extend_summary_lookup, list_unknown_flagged_ids, resolve_payments,
+    IdentityContext, Instruction, Payment, Route, Router, RoutingContext, apply_remote_lookup,
+    create_lookup, list_previous_release_keys, list_remote_ids, resolve_payments,
 };
 use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, MAX_BATCH_SIZE, PaymentKey, PaymentRecords,
-    Precondition, Principal, ProtocolVersion, Receipt, RegionSettings, Request, RequestResult,
-    ServiceError, TimeBounds, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, Precondition, Principal,
+    ProtocolVersion, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
+    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
-use super::{Answer, search::search_sent_records};
+use super::Answer;
 use crate::{
     Backend,
     error::{Error, Result},
@@ -34,10 +33,6 @@ pub(super) async fn settle_payments<B: Backend>(
     let (routes, (records, receipts)) = loop {
         let (precondition, routes, transfers);
         let settings = service.backend.read_settings().await?;
-        let can_contend = settings.administration.protocol_version < ProtocolVersion::V3
-            && list_instructions(&payments).any(|it| !it.has_own_id());
-        let start_attempt = || service.attempt_locks.start_attempt(bank, attempt_count > 0);
-        let _guard = OptionFuture::from(can_contend.then(start_attempt)).await;
         (payments, precondition) = find_resends(service, bank, &settings, payments).await?;
         let routed = route_payments(service, bank, settings, payments).await?;
         (payments, routes, transfers) = create_transfers(service, routed).await?;
@@ -68,54 +63,36 @@ async fn find_resends<B: Backend>(
     settings: &RegionSettings,
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Precondition)> {
-    let (region, version) = (service.region, settings.administration.protocol_version);
-    let mut item_count = payments.len();
-    let (payments, mut keys, mut records) =
-        read_records(service, bank, item_count, payments).await?;
-    // The search below is not repeated, so it may cover only the blocks of the first lookup.
-    let height = records.height;
-    let create = move || Ok((create_search(&payments), payments));
-    let (search, mut payments) = service.run_job(item_count, create).await?;
-    let results = search_sent_records(service, bank, item_count, search).await?;
-    if !results.is_empty() || !records.by_key.is_empty() {
-        // A payment can get every transfer id of its `MsgId`, or as many records.
-        item_count = MAX_BATCH_SIZE;
-        let extend = move || {
-            let has_changed = extend_lookup(&mut payments, &results)
-                | extend_summary_lookup(&mut payments, &records);
-            Ok((has_changed, payments, records))
-        };
-        let has_changed;
-        (has_changed, payments, records) = service.run_job(item_count, extend).await?;
-        if has_changed {
-            (payments, keys, records) = read_records(service, bank, item_count, payments).await?;
-        }
-    }
-    let ids = list_unknown_flagged_ids(&payments, &records);
-    if !ids.is_empty() {
-        records.remotely_used_ids.extend(service.backend.find_remotely_used_ids(bank, ids).await?);
-    }
-    let resolve = move || {
-        resolve_payments(&mut payments, &records, region, version);
-        let is_guarded = !records.has_earlier_leader
-            && list_instructions(&payments).any(Instruction::needs_new_record);
-        let precondition = is_guarded.then_some(Precondition { height, keys });
-        Ok((payments, precondition.unwrap_or_default()))
+    let (administration, genesis) = (&settings.administration, &service.renderer.genesis);
+    let home_region = administration.get_directory(genesis).get_home_region(bank);
+    let context = IdentityContext {
+        region: service.region,
+        is_home_region: home_region == Some(service.region),
+        debit_scope: administration.get_debit_scope(bank),
+        version: administration.protocol_version,
+        initial_version: genesis.protocol_version(),
     };
-    service.run_job(item_count, resolve).await
-}
-
-/// Returns `payments` with the keys and the result of their lookup.
-async fn read_records<B: Backend>(
-    service: &Service<B>,
-    bank: BankId,
-    item_count: usize,
-    payments: Vec<Payment>,
-) -> Result<(Vec<Payment>, Arc<[PaymentKey]>, PaymentRecords)> {
-    let (lookup, payments) =
+    let item_count = payments.len();
+    let (lookup, mut payments) =
         service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
-    let keys = lookup.keys.keys().copied().collect();
-    Ok((payments, keys, service.backend.find_payments(bank, lookup).await?))
+    let mut keys = Vec::from_iter(lookup.keys.keys().copied().chain([PaymentKey::VERSION_MARKER]));
+    let records = service.backend.find_payments(bank, lookup).await?;
+    let resolve = move || {
+        resolve_payments(&mut payments, &records, context);
+        if !list_instructions(&payments).any(Instruction::needs_new_record) {
+            keys.clear();
+        } else if context.version < ProtocolVersion::V4 {
+            keys.extend(list_instructions(&payments).flat_map(list_previous_release_keys));
+        }
+        Ok((payments, Precondition { height: records.height, keys: keys.into() }))
+    };
+    let (mut payments, precondition) = service.run_job(item_count, resolve).await?;
+    let ids = list_remote_ids(&payments, context);
+    if !ids.is_empty() {
+        let used_ids = service.backend.find_remotely_used_ids(bank, ids).await;
+        apply_remote_lookup(&mut payments, context, used_ids);
+    }
+    Ok((payments, precondition))
 }
 
 /// Adds one transfer for each of `payments` that is or will be recorded.
@@ -154,9 +131,9 @@ async fn route_payments<B: Backend>(
         };
     let (validator, item_count) = (service.create_validator(Principal::Bank(bank)), payments.len());
     let route = move || {
-        let (genesis, version) = (&*validator.genesis, settings.administration.protocol_version);
+        let genesis = &*validator.genesis;
         let directory = &settings.administration.get_directory(genesis);
-        let context = RoutingContext { genesis, directory, version, time_ms };
+        let context = RoutingContext { genesis, directory, time_ms };
         let router = Router::new(context, bank).ok_or_else(|| {
             let detail = format!("this region's directory has no bank {bank}");
             Error::new(ProblemCode::Forbidden, detail)
@@ -164,15 +141,6 @@ async fn route_payments<B: Backend>(
         let route_payment = |instruction: &Instruction| {
             let (route, id) = (router.route_payment(instruction), instruction.end_to_end_id());
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
-            // Clients of earlier releases would take `PDNG` for a hold that ends by itself.
-            if instruction.needs_later_version(version) {
-                return Err(Error::from(ServiceError::Unavailable(format!(
-                    "payment {id:?} is flagged and may be new, and before protocol version 3 a \
-                     delayed original with other ids would be paid too; nothing was submitted. \
-                     Resend the message after the activation, or now without the flag if the \
-                     original has the same UETR and TxId or cannot arrive"
-                ))));
-            }
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
                 return Err(Error::from(ServiceError::Unavailable(format!(

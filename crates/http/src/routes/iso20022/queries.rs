@@ -4,16 +4,12 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
-use zledger_iso20022::{QueryContext, StatusQuery, create_query_search};
+use zledger_iso20022::{QueryContext, StatusQuery};
 use zledger_types::{
-    BankId, Directory, MAX_BATCH_SIZE, PaymentAttribute, PaymentLookup, PaymentRecords, Principal,
-    TransferRecord,
+    BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal, TransferRecord,
 };
 
-use super::{
-    Answer,
-    search::{run_search, search_sent_records},
-};
+use super::Answer;
 use crate::{
     Backend,
     access::can_read_transfer,
@@ -23,8 +19,6 @@ use crate::{
 
 /// The index is by sender, so a received payment costs one lookup for each member and id.
 const MAX_LOOKUP_COUNT: usize = 1 << 21;
-/// The number of further lookups for the scans of received payments.
-const MAX_SCAN_LOOKUP_COUNT: usize = 1 << 23;
 /// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
@@ -38,7 +32,7 @@ pub(super) async fn answer_queries<B: Backend>(
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (mut queries, sent) = read_sent_records(service, bank, queries).await?;
+    let (queries, sent) = read_sent_records(service, bank, queries).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
@@ -47,28 +41,14 @@ pub(super) async fn answer_queries<B: Backend>(
             records.any(|record| query.is_answered_by(&record.transfer, context))
         })
         .collect();
-    let list_other_queries = || queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
+    let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
     let sender_count = directory.list_banks().filter(|&(it, _)| it != bank).count();
-    let mut lookup = create_lookup(list_other_queries(), Some(bank));
+    let lookup = create_lookup(other_queries);
     check_lookup_count(sender_count * lookup.ids.len())?;
-    let search = create_query_search(list_other_queries(), true);
-    let scan_budget = (MAX_SCAN_LOOKUP_COUNT / sender_count.max(1)).max(MAX_BATCH_SIZE);
-    let read_records = |lookup| read_received_records(service, bank, &directory, lookup);
-    let results = run_search(service, bank, item_count, search, scan_budget, read_records).await?;
-    if !results.is_empty() {
-        let other_queries = queries.iter_mut().zip(&is_sent).filter(|it| !*it.1);
-        other_queries.for_each(|(query, _)| query.add_search_results(&results));
-        let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1);
-        lookup = create_lookup(other_queries.map(|it| it.0), Some(bank));
-    }
-    let received = read_records(lookup).await?;
+    let received = read_received_records(service, bank, &directory, lookup).await?;
     let answer_query = move |(mut query, is_sent): (StatusQuery, bool)| {
-        let mut records = list_records(&sent, &mut query, None);
-        records.extend(if is_sent {
-            Vec::new()
-        } else {
-            list_records(&received, &mut query, Some(bank))
-        });
+        let mut records = list_records(&sent, &mut query);
+        records.extend(if is_sent { Vec::new() } else { list_records(&received, &mut query) });
         query.create_report(
             &records,
             QueryContext { genesis: &genesis, directory: &directory, bank },
@@ -89,13 +69,7 @@ async fn read_sent_records<B: Backend>(
     queries: Vec<StatusQuery>,
 ) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
     let item_count = queries.len();
-    let create = move || Ok((create_query_search(queries.iter(), false), queries));
-    let (search, mut queries) = service.run_job(item_count, create).await?;
-    let results = search_sent_records(service, bank, item_count, search).await?;
-    let create = move || {
-        queries.iter_mut().for_each(|query| query.add_search_results(&results));
-        Ok((create_lookup(queries.iter(), None), queries))
-    };
+    let create = move || Ok((create_lookup(queries.iter()), queries));
     let (lookup, queries) = service.run_job(item_count, create).await?;
     Ok((queries, service.backend.find_payments(bank, lookup).await?))
 }
@@ -111,29 +85,24 @@ fn check_lookup_count(lookup_count: usize) -> Result<()> {
     Err(Error::new(ProblemCode::TooLarge, detail))
 }
 
-fn create_lookup<'a>(
-    queries: impl Iterator<Item = &'a StatusQuery> + Clone,
-    receiver: Option<BankId>,
-) -> PaymentLookup {
+fn create_lookup<'a>(queries: impl Iterator<Item = &'a StatusQuery> + Clone) -> PaymentLookup {
     let ids = BTreeSet::from_iter(queries.clone().flat_map(StatusQuery::list_transfer_ids));
-    let keys = queries.flat_map(|it| it.list_keys(receiver)).map(|key| (key, SIMILAR_RECORD_COUNT));
-    PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect(), ..PaymentLookup::default() }
+    let keys = queries.flat_map(StatusQuery::list_keys).map(|key| (key, SIMILAR_RECORD_COUNT));
+    PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect() }
 }
 
 /// Returns the records of `query`, and marks it if the lookup may have omitted some.
 fn list_records<'a>(
     records: &'a PaymentRecords,
     query: &mut StatusQuery,
-    receiver: Option<BankId>,
 ) -> Vec<&'a TransferRecord> {
     query.add_block_times(records);
-    let similar = query.get_similarity_key(receiver).map(|key| records.get_by_key(key));
-    if similar.is_some_and(|similar| similar.len() >= SIMILAR_RECORD_COUNT) {
+    if query.list_keys().any(|key| records.get_by_key(key).len() >= SIMILAR_RECORD_COUNT) {
         query.mark_search_truncated();
     }
     let mut found: Vec<_> =
         query.list_transfer_ids().flat_map(|id| records.get_by_id(id)).collect();
-    found.extend(query.list_keys(receiver).flat_map(|key| records.get_by_key(key)));
+    found.extend(query.list_keys().flat_map(|key| records.get_by_key(key)));
     found.sort_by_key(|record| record.position);
     found.dedup_by_key(|record| record.position);
     found
@@ -154,7 +123,7 @@ async fn read_received_records<B: Backend>(
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
     let is_readable = |record: &TransferRecord| can_read_transfer(Principal::Bank(bank), record);
     // Another region can have a member that this region's directory still lacks.
-    let keys = lookup.ids.iter().map(|&id| PaymentAttribute::UnlistedSender(id).compute_key());
+    let keys = lookup.ids.iter().map(|&id| PaymentKey::from_unlisted_sender(id));
     let keys = keys.map(|key| (key, SIMILAR_RECORD_COUNT)).collect();
     let unlisted =
         service.backend.find_payments(bank, PaymentLookup { keys, ..Default::default() });

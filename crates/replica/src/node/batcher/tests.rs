@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use zledger_types::{
     AccountId, AdminAction, AdminRequest, Alarm, AlarmKind, Amount, BankId, CredentialId,
-    HoldParcel, MemberChange, Transfer, TransferId,
+    HoldParcel, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin, Reference, Transfer,
+    TransferId,
 };
 
 use super::*;
@@ -139,6 +140,53 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
         batcher.push_submission((0, number.into()), submission, NOW).unwrap();
         let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "submission {number}");
+    }
+}
+
+#[test]
+fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
+    let create_submission = |number: u8, is_flagged, key| {
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        let (id, text) = (TransferId([0x80 + number; 16]), "E [pacs.008 digest=0123456789abcdef]");
+        let origin = PaymentOrigin {
+            message_digest: [0; 8],
+            content_digest: [0; 8],
+            settlement_day: None,
+            is_flagged,
+            sibling_count: 0,
+        };
+        let payment = PaymentDetails {
+            uetr: Some(id.0),
+            origin: Some(origin),
+            summary: None,
+            ..PaymentDetails::parse_summary(id, text).unwrap()
+        };
+        let transfer = Transfer {
+            id,
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: Some(Box::new(Reference::Payment(payment.into()))),
+            deadline_ms: None,
+        };
+        let requests = vec![Request::Transfer(transfer)];
+        Submission { covered_height: LAST_HEIGHT, requests, guarded_keys: [key].into() }
+    };
+    let earlier_key = PaymentKey([7; 16]);
+    for (flags, key, expected_count) in [
+        ([false, false], earlier_key, 2),
+        ([false, true], earlier_key, 1),
+        ([true, false], earlier_key, 1),
+        ([false, true], PaymentKey::VERSION_MARKER, 2),
+    ] {
+        let mut batcher = create_batcher();
+        for (number, is_flagged) in (0..).zip(flags) {
+            let submission = create_submission(number, is_flagged, key);
+            batcher.push_submission((0, number.into()), submission, NOW).unwrap();
+        }
+        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        assert_eq!(blocks[0].requests.len(), expected_count, "{flags:?} {key:?}");
     }
 }
 
