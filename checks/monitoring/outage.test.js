@@ -441,6 +441,9 @@ test("a silent replica or region delays no other figure", async () => {
   const indexes = [...(cluster.regions.va?.replicas.keys() ?? [])];
   await cluster.runCommand("dev pause va 1");
   await waitForText("[data-region=va]", /1\s+unreachable.*Replica 1: timed out/s);
+  // The age counts from the replica's last reply, which precedes the timeout of 3 s.
+  const text = await page.innerText("[data-region=va]");
+  assert.doesNotMatch(text, /Replica 1: .*stale: [0-2] s ago/);
   await waitForRegularPolls();
   await saveScreenshot("silent-replica");
   for (const index of indexes.filter((it) => it !== 1)) {

@@ -78,7 +78,8 @@ pub(crate) async fn run_sampler(
     let first_overview = observations.lock().overview.clone();
     let create_sampler = |(name, clients): (String, Vec<(String, Client)>)| {
         let replicas = clients.into_iter().zip(&first_overview.regions[&name]);
-        let replicas = replicas.map(|((_, client), report)| ReplicaSampler::new(&client, report));
+        let replicas = replicas
+            .map(|((_, client), report)| ReplicaSampler::new(&client, report, first_overview.time));
         let (replicas, client) = (replicas.collect(), client.with_timeout(SAMPLE_INTERVAL));
         RegionSampler { name, client, replicas, checkpoint_query: Query::default() }
     };
@@ -91,7 +92,12 @@ pub(crate) async fn run_sampler(
         let polls = regions.iter_mut().map(|region| region.poll_region(instant + MAX_REPLY_WAIT));
         let samples = join_all(polls).await;
         let replies = regions.iter().map(|region| (region.name.clone(), region.list_replies()));
-        let overview = observer.record_poll(time, instant.into_std(), replies.collect());
+        let get_request_time = |name: &str, position: usize| {
+            let region = regions.iter().find(|region| region.name == name);
+            region.map_or(time, |region| region.replicas[position].request_time)
+        };
+        let overview =
+            observer.record_replies(time, instant.into_std(), replies.collect(), get_request_time);
         let mut observations = observations.lock();
         for (RegionSampler { name, .. }, (local_p99_ms, checkpoint)) in regions.iter().zip(samples)
         {
@@ -144,19 +150,22 @@ struct ReplicaSampler {
     client: Client,
     /// The result of the last request that has ended.
     status: Result<Status, String>,
-    /// Likewise. It is empty after a failure.
+    /// When that request was sent.
+    request_time: Timestamp,
+    /// The result of the last request for the metrics. It is empty after a failure.
     histogram: Histogram,
-    status_query: Query<Result<Status, String>>,
+    status_query: Query<(Timestamp, Result<Status, String>)>,
     metrics_query: Query<Histogram>,
 }
 
 impl ReplicaSampler {
-    fn new(client: &Client, report: &ReplicaReport) -> Self {
+    fn new(client: &Client, report: &ReplicaReport, request_time: Timestamp) -> Self {
         let timeout = client.get_probe_timeout().min(client.get_timeout());
         Self {
             url: report.url.clone(),
             client: client.with_timeout(timeout.min(MAX_REQUEST_TIMEOUT)),
             status: report.status.clone().ok_or_else(|| report.error.clone().unwrap_or_default()),
+            request_time,
             histogram: Histogram::default(),
             status_query: Query::default(),
             metrics_query: Query::default(),
@@ -167,13 +176,13 @@ impl ReplicaSampler {
     async fn poll_replica(&mut self, region: &str, deadline: Instant) -> Option<Histogram> {
         let (name, client) = (region.to_owned(), self.client.clone());
         let metrics_request = read_histogram(name.clone(), client.clone());
+        let status_request = async move { (Timestamp::now(), query_replica(&name, client).await) };
         let (status, histogram) = tokio::join!(
-            self.status_query
-                .poll_reply(async move { query_replica(&name, client).await }, deadline),
+            self.status_query.poll_reply(status_request, deadline),
             self.metrics_query.poll_reply(metrics_request, deadline),
         );
-        if let Some(status) = status {
-            self.status = status;
+        if let Some(reply) = status {
+            (self.request_time, self.status) = reply;
         }
         histogram
     }
