@@ -45,6 +45,10 @@ async fn region_without_a_majority_answers_503_and_resumes_with_one() {
         tokio::time::timeout(TIMEOUT, client.send_transfer(&request)).await.unwrap().unwrap_err();
     assert!(matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_)), "{error}");
 
+    // The survivors have long had no leader, so the command's refusal is definite.
+    let text = cluster.run_failing("transfer send sg:1:1 sg:1:2 5 JPY").await;
+    assert!(text.contains("region unavailable"), "{text}");
+
     // Replica 0 missed the first transfer.
     cluster.restart_replicas(&replicas[..1]).await;
     assert_outcome(&cluster.send_transfer(&request).await, Settled, None);
