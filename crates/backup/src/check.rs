@@ -45,7 +45,7 @@ pub struct CheckOptions {
     pub operator: CredentialId,
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
-    /// The indexes of the replicas that it knows to be stopped, although their hosts do not show it.
+    /// The indexes of the replicas that it knows to be stopped. A check needs every one.
     pub stopped_replicas: Vec<u8>,
     /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
     pub accepts_rollback: bool,
@@ -244,9 +244,8 @@ async fn read_final_records(
         urls.extend(replica_urls.clone());
         urls.retain(|&index, _| !membership.history.is_retired(archive.region, index));
         require_no_answer(client, region, &urls).await?;
-        urls.retain(|index, _| !options.stopped_replicas.contains(index));
         // A client need not reach any `peer_address`, so each host's restore probes those.
-        require_stopped(region, &urls, &BTreeMap::new())?;
+        require_stopped(region, &urls, &BTreeMap::new(), &options.stopped_replicas)?;
 
         let pairs = peers.iter().zip(&records);
         let answered = pairs.filter_map(|(peer, records)| Some((peer, records.as_ref().ok()?)));

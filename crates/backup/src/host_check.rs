@@ -107,11 +107,9 @@ fn check_listing(
     let Some(last) = lost_sets.last() else { return Ok(None) };
     let mut urls = list_added_urls(lost_sets.iter().map(|it| &it.set));
     let checked_urls = list_added_urls(own_sets.iter());
-    urls.retain(|index, url| {
-        checked_urls.get(index) != Some(url) && !clearance.stopped_replicas.contains(index)
-    });
+    urls.retain(|index, url| checked_urls.get(index) != Some(url));
     let peer_addresses = list_added_peer_addresses(lost_sets.iter().map(|it| &it.set));
-    require_stopped(&config.region, &urls, &peer_addresses)?;
+    require_stopped(&config.region, &urls, &peer_addresses, &clearance.stopped_replicas)?;
     ensure!(
         accepts_rollback || clearance.accepts_rollback,
         "this host has recorded member set {} of height {}, with replicas {:?}, which the backup \

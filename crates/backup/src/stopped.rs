@@ -1,15 +1,15 @@
 //! Evidence that a region's replicas are stopped.
 //!
 //! A replica that does not answer may be paused, restarting or cut off, and still acknowledge
-//! transfers. Only its host can say that no process runs, by refusing connections to its port.
+//! transfers. A refused connection proves no more, because a firewall or a stopped proxy also refuses.
+//! So the operator must state that each replica is stopped, and a probe can only contradict that.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use zledger_types::MemberSet;
 
 /// It exceeds the time in which the service manager restarts a replica.
@@ -35,20 +35,29 @@ pub(crate) fn list_added_peer_addresses<'a>(
         .collect()
 }
 
-/// Fails unless each of `urls`, by replica index, refuses every connection for a while, and its entry
-/// in `peer_addresses` accepts none. A replica that is starting, or waits for disk space, has opened
-/// only the latter.
+/// Fails unless each of `urls`, by replica index, is among `stopped_replicas`, and neither it nor its
+/// entry in `peer_addresses` accepts a connection for a while. A replica that is starting, or waits
+/// for disk space, has opened only the latter.
 pub(crate) fn require_stopped(
     region: &str,
     urls: &BTreeMap<u8, String>,
     peer_addresses: &BTreeMap<u8, SocketAddr>,
+    stopped_replicas: &[u8],
 ) -> Result<()> {
-    let describe_failure = |index, url| {
-        let error = require_refusals(url, peer_addresses.get(index)).err()?;
-        Some(format!(
-            "replica {region}-{index} at {url} may be running: {error:#}. Stop it. If it is certain \
-             to stay down, pass --stopped-replica {index} to `zledger backup check`"
-        ))
+    let describe_failure = |index: &u8, url: &str| {
+        let cause = match find_listener(url, peer_addresses.get(index)) {
+            Ok(Some(listener)) => {
+                format!("{listener} accepts connections. Stop it, and any proxy there")
+            }
+            Ok(None) if stopped_replicas.contains(index) => return None,
+            Ok(None) => format!(
+                "it accepts no connection, but neither does a replica behind a firewall or a failed \
+                 link. Once you know from its host that it is stopped and stays so, pass \
+                 --stopped-replica {index} to `zledger backup check`"
+            ),
+            Err(error) => format!("{error:#}"),
+        };
+        Some(format!("replica {region}-{index} at {url} may be running: {cause}"))
     };
     let messages: Vec<_> = thread::scope(|scope| {
         let probes =
@@ -60,26 +69,25 @@ pub(crate) fn require_stopped(
     Ok(())
 }
 
-fn require_refusals(url: &str, peer_address: Option<&SocketAddr>) -> Result<()> {
+/// Describes the address that accepted a connection within the observation period, if one did.
+fn find_listener(url: &str, peer_address: Option<&SocketAddr>) -> Result<Option<String>> {
     let uri: http::Uri = url.parse()?;
     let host = uri.host().context("the URL has no host")?;
     let authority = format!("{host}:{}", uri.port_u16().unwrap_or(HTTPS_PORT));
-    let (addresses, start_time) = (Vec::from_iter(authority.to_socket_addrs()?), Instant::now());
+    // The name of a lost host may no longer resolve.
+    let addresses = Vec::from_iter(authority.to_socket_addrs().into_iter().flatten());
+    let is_accepted = |address| TcpStream::connect_timeout(address, CONNECT_TIMEOUT).is_ok();
+    let start_time = Instant::now();
     loop {
         let is_last_probe = start_time.elapsed() >= OBSERVATION_PERIOD;
-        for address in &addresses {
-            match TcpStream::connect_timeout(address, CONNECT_TIMEOUT) {
-                Ok(_) => bail!("it accepts connections"),
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {}
-                Err(error) => bail!("its host is unreachable ({error})"),
-            }
+        if addresses.iter().any(is_accepted) {
+            return Ok(Some("it".to_owned()));
         }
-        if let Some(address) = peer_address {
-            let is_accepted = TcpStream::connect_timeout(address, CONNECT_TIMEOUT).is_ok();
-            ensure!(!is_accepted, "its peer_address {address} accepts connections");
+        if let Some(address) = peer_address.filter(|it| is_accepted(it)) {
+            return Ok(Some(format!("its peer_address {address}")));
         }
         if is_last_probe {
-            return Ok(());
+            return Ok(None);
         }
         thread::sleep(PROBE_INTERVAL);
     }

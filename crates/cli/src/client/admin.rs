@@ -85,6 +85,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::ResumeLocalWrites => {
                 let administrator = connect()?;
                 ensure!(administrator.regions.len() == 1, "name one region with --region");
+                eprintln!(
+                    "warning: once this command settles, money whose debit the region has lost can \
+                     be spent again, unless its account is frozen. Other regions also refund the \
+                     holds that this copy of the region has not credited, so no other copy may run \
+                     again."
+                );
                 administrator.apply_action(AdminAction::ResumeLocalWrites {}).await
             }
             Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,

@@ -64,8 +64,8 @@ enum Command {
         /// Go on if this region does not answer. If it has seen more, its alarm follows later
         #[arg(long = "skip-region", value_name = "NAME")]
         skipped_regions: Vec<String>,
-        /// State that this replica is stopped and stays so, although its host is unreachable. If it
-        /// runs, the region's money can be spent twice
+        /// State that these replicas are stopped and stay so. Every replica of the region must be
+        /// named, as in 0,1,2. If one runs, the region's money can be spent twice
         #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
         stopped_replicas: Vec<u8>,
         /// Go on although another region has seen more, or a data directory has more. This loses
@@ -204,13 +204,11 @@ fn check(
     ];
     let commands = commands.into_iter().flatten().map(str::to_owned);
     let text = format!(
-        "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
-         acknowledged above height {} is then lost, revocations that no other region confirmed \
-         included; `zledger audit verify-receipt` finds it.",
+        "{}The backup may be restored with --whole-region until {:.0}.",
         findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
-        clearance.expires_at,
-        clearance.height
+        clearance.expires_at
     );
+    warn_of_loss(clearance.height);
     Ok((json!(clearance), text))
 }
 
@@ -240,7 +238,20 @@ fn restore(
     for path in &report.discarded_directories {
         text += &format!("the region loses the blocks that only {} has\n", path.display());
     }
+    if scope == RestoreScope::Region {
+        warn_of_loss(report.verification.height);
+    }
     Ok((json!(report), text))
+}
+
+/// No check can exclude this loss, because the other regions know only the heads that reached them.
+fn warn_of_loss(height: u64) {
+    eprintln!(
+        "warning: the restored region loses whatever it acknowledged above height {height}, possibly \
+         without an alarm. Lost transfers are undone, and so are lost freezes and revocations that no \
+         other region recorded. Repeat those commands, and have each bank check its receipts with \
+         `zledger audit verify-receipt --cluster`."
+    );
 }
 
 /// Returns the URLs of the cluster file, by replica index.

@@ -21,6 +21,11 @@ use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
 const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
 
+/// States that every replica of a test's region is stopped.
+pub fn format_check(arguments: &str) -> String {
+    format!("backup check {arguments} --stopped-replica 0,1,2,3,4")
+}
+
 fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
     format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
 }
@@ -60,7 +65,7 @@ async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
     back_up(&cluster).await;
     cluster.settle_transfer("sg:1:1", "fra:2:1", 30).await;
-    assert!(cluster.run_failing("backup check backup").await.contains("is running"));
+    assert!(cluster.run_failing(&format_check("backup")).await.contains("is running"));
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
     (cluster, replicas)
@@ -136,7 +141,7 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
 /// A backup ends at the head that it is given, so a stale one would stall it without an error.
 #[tokio::test]
 async fn removed_leader_offers_no_head_to_a_backup() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
+    let cluster = TestCluster::start(&["sg"], 4).await;
     let leader = cluster.list_leader_first("sg").await.remove(0);
     let client = cluster.pin_client("operator", &leader);
     wait_until("the leader has a head", async || client.get_certified_head("sg").await.is_ok())
@@ -194,7 +199,7 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     let (cluster, replicas) = lose_region(3).await;
     let restore_all = |replica| format!("{} --whole-region", format_restore(replica));
     assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
-    let refusal = cluster.run_failing("backup check backup").await;
+    let refusal = cluster.run_failing(&format_check("backup")).await;
     assert!(
         refusal.contains("fra has seen height") && refusal.contains("beyond the backup"),
         "{refusal}"
@@ -203,7 +208,7 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
 
     let config = format!("replicas/sg-{}/server.toml", replicas[0].index);
     cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     for replica in &replicas {
         cluster.run_json(&restore_all(replica)).await;
     }
@@ -248,7 +253,7 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     wait_for_new_checkpoints("fra", "va").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     restore_single_replica(&cluster).await;
 
@@ -282,7 +287,7 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
-    let report = cluster.run_text("backup check backup").await;
+    let report = cluster.run_text(&format_check("backup")).await;
     assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
     restore_single_replica(&cluster).await;
 
@@ -316,7 +321,7 @@ async fn restored_region_records_the_successor_of_each_credential_that_it_revoke
         cluster.run_json(&format!("admin credential {command}")).await;
     }
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     restore_single_replica(&cluster).await;
     for successor in [first, second] {
         successor.get_directory("sg").await.unwrap();
@@ -331,7 +336,7 @@ async fn clearance_need_not_outlast_the_verification() {
     back_up(&cluster).await;
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
-    let mut expired = cluster.run_json("backup check backup").await;
+    let mut expired = cluster.run_json(&format_check("backup")).await;
     expired["expires_at"] = "2000-01-01T00:00:00Z".into();
 
     let (config, directory) =
@@ -398,13 +403,13 @@ async fn region_restore_does_not_replace_a_more_recent_disk() {
     cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     let restore = format!("{} --whole-region", format_restore(&replicas[0]));
     let refusal = cluster.run_failing(&restore).await;
     assert!(refusal.contains("after the backup's height"), "{refusal}");
 
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.run_json(&restore).await;
 
     // A directory without a readable log has nothing to extend the backup with.
@@ -432,7 +437,7 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
     cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
     cluster.restart_replicas(&replicas).await;
     for amount in [3, 4] {
@@ -448,7 +453,7 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
     let (cluster, replicas) = lose_region(1).await;
     let early = cluster.run_failing("admin resume-local-writes --region fra").await;
     assert!(early.contains("no alarm about its own history"), "{early}");
-    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
     cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
     cluster.restart_replicas(&replicas).await;
     wait_until("sg has an alarm about itself", async || {
@@ -458,7 +463,13 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
     let opening = "account open sg:2:1 JPY";
     assert!(cluster.run_failing(opening).await.contains("alarm about its own history"));
 
-    cluster.run_text("admin resume-local-writes --region sg").await;
+    let output = crate::support::run_command(
+        cluster.get_directory(),
+        "admin resume-local-writes --region sg",
+    )
+    .await;
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && warning.contains("be spent again"), "{warning}");
     cluster.run_text(opening).await;
     cluster.settle_transfer("sg:1:1", "sg:2:1", 5).await;
     let refusal = cluster.run_failing("transfer send sg:1:1 fra:2:1 1 JPY").await;
@@ -470,17 +481,17 @@ async fn unreachable_region_and_rollback_each_need_explicit_consent() {
     let (cluster, replicas) = lose_region(1).await;
     let peer = [ReplicaName::new("fra", 0)];
     cluster.kill_replicas(&peer).await;
-    let refusal = cluster.run_failing("backup check backup --accept-rollback --timeout 1").await;
+    let refusal = cluster.run_failing(&format_check("backup --accept-rollback --timeout 1")).await;
     assert!(refusal.contains("pass --skip-region fra"), "{refusal}");
-    cluster.run_json("backup check backup --skip-region fra --timeout 1").await;
+    cluster.run_json(&format_check("backup --skip-region fra --timeout 1")).await;
 
     // A failed check withdraws the earlier clearance.
     cluster.restart_replicas(&peer).await;
-    cluster.run_failing("backup check backup --skip-region fra").await;
+    cluster.run_failing(&format_check("backup --skip-region fra")).await;
     let restore = format!("{} --whole-region", format_restore(&replicas[0]));
     cluster.run_failing(&restore).await;
 
-    let clearance = cluster.run_json("backup check backup --accept-rollback").await;
+    let clearance = cluster.run_json(&format_check("backup --accept-rollback")).await;
     assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
     // A machine whose clock is ahead writes a clearance that would last too long.
     let path = cluster.get_directory().join("backup/clearance.json");

@@ -9,7 +9,8 @@ use zledger_testbed::ReplicaName;
 
 use super::surviving_disks::{attest_disks, block_start};
 use super::{
-    assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
+    assert_refusal, back_up, erase_disk, format_check, format_disk_copy, format_region_restore,
+    format_restore,
 };
 use crate::storage_faults::run_server_command;
 use crate::support::{TIMEOUT, TestCluster, run_command, wait_until};
@@ -28,7 +29,7 @@ async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     back_up(&cluster).await;
     cluster.controller.pause(&ReplicaName::new("sg", 0)).await.unwrap();
-    assert_refusal(&cluster, "backup check backup --timeout 1", "it accepts connections").await;
+    assert_refusal(&cluster, &format_check("backup --timeout 1"), "it accepts connections").await;
     cluster.controller.resume(&ReplicaName::new("sg", 0)).await.unwrap();
     assert_refusal(&cluster, "backup check backup --stopped-replica 0", "is running").await;
 
@@ -40,8 +41,36 @@ async fn replica_that_does_not_answer_is_not_taken_to_be_stopped() {
     let _connections = Vec::from_iter(std::iter::from_fn(connect));
     save_cluster_file(&cluster, &format!("https://{address}"));
     let check = "backup check backup --cluster edited.json --timeout 1";
-    assert_refusal(&cluster, check, "its host is unreachable").await;
+    assert_refusal(&cluster, check, "--stopped-replica 0").await;
     cluster.run_json(&format!("{check} --stopped-replica 0")).await;
+}
+
+/// The URL is that of a stopped proxy, or of a firewall that rejects connections.
+#[tokio::test]
+async fn refused_connection_does_not_clear_a_running_region() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    back_up(&cluster).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    save_cluster_file(&cluster, &format!("https://{}", socket.local_addr().unwrap()));
+    let check = "backup check backup --cluster edited.json --timeout 1";
+    assert_refusal(&cluster, check, "--stopped-replica 0").await;
+    assert!(!cluster.get_directory().join("backup/clearance.json").exists());
+}
+
+#[tokio::test]
+async fn check_and_restore_of_a_region_state_what_can_be_lost() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    back_up(&cluster).await;
+    cluster.kill_replicas(&replicas).await;
+    erase_disk(&cluster, &replicas[0]);
+    for command in [format_check("backup"), format_region_restore(&replicas[0])] {
+        let output = run_command(cluster.get_directory(), &format!("{command} --json")).await;
+        let warning = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{warning}");
+        assert!(warning.contains("without an alarm") && warning.contains("freezes"), "{warning}");
+    }
 }
 
 /// Backs up `sg`, replaces its only replica with one that `edited.json` lacks, and erases the first.
@@ -75,7 +104,7 @@ async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_it
     for record in ["added-replicas-sg.json", "replicas/sg-0/listing-sg-0.json"] {
         std::fs::remove_file(cluster.get_directory().join(record)).unwrap();
     }
-    cluster.run_json("backup check backup --cluster edited.json").await;
+    cluster.run_json(&format_check("backup --cluster edited.json")).await;
     let output = run_command(cluster.get_directory(), &format_region_restore(&replicas[0])).await;
     assert!(!output.status.success(), "a running region was restored");
 }
@@ -83,15 +112,21 @@ async fn running_replica_of_which_no_record_is_left_prevents_a_second_copy_of_it
 #[tokio::test]
 async fn running_replica_that_the_cluster_file_lacks_prevents_a_second_copy_of_its_region() {
     let (cluster, replicas) = replace_replica_after_backup().await;
-    assert_refusal(&cluster, "backup check backup --cluster edited.json", "sg-1 is running").await;
+    assert_refusal(&cluster, &format_check("backup --cluster edited.json"), "sg-1 is running")
+        .await;
 
     // For any other client, only a later backup and the host know of the added replica.
     std::fs::remove_file(cluster.get_directory().join("added-replicas-sg.json")).unwrap();
-    assert_refusal(&cluster, "backup check current --cluster edited.json", "sg-1 is running").await;
-    cluster.run_json("backup check backup --cluster edited.json").await;
+    assert_refusal(&cluster, &format_check("current --cluster edited.json"), "sg-1 is running")
+        .await;
+    let check = "backup check backup --cluster edited.json --stopped-replica";
     let restore = format_region_restore(&replicas[0]);
+    cluster.run_json(&format!("{check} 0,1")).await;
     assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "may be running").await;
     cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&format!("{check} 0")).await;
+    assert_refusal(&cluster, &format!("{restore} --accept-rollback"), "--stopped-replica 1").await;
+    cluster.run_json(&format!("{check} 0,1")).await;
     assert_refusal(&cluster, &restore, "this host has recorded member set").await;
     cluster.run_json(&format!("{restore} --accept-rollback")).await;
     cluster.restart_replicas(&replicas[..1]).await;
@@ -107,7 +142,7 @@ async fn added_replica_that_is_starting_prevents_a_second_copy_of_its_region() {
     cluster.controller.restart(&replicas[1]).await.unwrap();
     let peer_address = cluster.load_config(&replicas[1]).peer_address;
     wait_until("the replica is starting", async || TcpStream::connect(peer_address).is_ok()).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     let restore = format!("{} --accept-rollback", format_region_restore(&replicas[0]));
     assert_refusal(&cluster, &restore, "its peer_address").await;
     cluster.kill_replicas(&replicas).await;
@@ -124,7 +159,7 @@ async fn restored_region_needs_no_replica_that_it_removed_during_an_outage() {
     cluster.open_account("sg:1:1", 7).await;
     cluster.kill_replicas(&replicas).await;
     cluster.run_json(&format_disk_copy(&replicas[0])).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.run_json(&format_region_restore(&replicas[0])).await;
     cluster.restart_replicas(&replicas[..1]).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
@@ -144,7 +179,7 @@ async fn backup_whose_keys_are_erased_is_refused() {
     .await;
     cluster.kill_replicas(&replicas).await;
     erase_disk(&cluster, &replicas[0]);
-    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
     assert_refusal(&cluster, &format_region_restore(&replicas[0]), "lacks the key").await;
 }
 
@@ -158,7 +193,7 @@ fn count_recorded_sets(cluster: &TestCluster, replica: &ReplicaName) -> usize {
 async fn member_sets_that_a_second_restore_recovers_are_recorded_again() {
     let (cluster, replicas) = replace_replica_after_backup().await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.run_json(&format!("{} --accept-rollback", format_region_restore(&replicas[0]))).await;
     // The added host gets the record of a host that took part in that restore.
     let [first, added] = replicas.each_ref().map(|it| cluster.load_config(it));
@@ -168,7 +203,7 @@ async fn member_sets_that_a_second_restore_recovers_are_recorded_again() {
     record.save(&added).unwrap();
     assert_eq!(count_recorded_sets(&cluster, &replicas[1]), 0);
     cluster.run_json(&format_disk_copy(&replicas[1])).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.run_json(&format_region_restore(&replicas[1])).await;
     cluster.restart_replicas(&replicas[1..]).await;
     let set_count = cluster.run_json("admin members sg").await["number"].as_u64().unwrap();
@@ -212,7 +247,7 @@ async fn lose_later_member_sets(
     cluster.kill_replicas(&replicas).await;
     replicas.truncate(3);
     replicas.iter().for_each(|replica| erase_disk(&cluster, replica));
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     for replica in &replicas[1..] {
         if !are_records_kept {
             let record = format!("replicas/sg-{0}/listing-sg-{0}.json", replica.index);

@@ -11,13 +11,13 @@ use zledger_config::{CertificateAuthority, layout};
 use zledger_testbed::ReplicaName;
 
 use super::{
-    assert_refusal, back_up, erase_disk, format_disk_copy, format_region_restore, format_restore,
-    restore_single_replica,
+    assert_refusal, back_up, erase_disk, format_check, format_disk_copy, format_region_restore,
+    format_restore, restore_single_replica,
 };
 use crate::storage_faults::run_server_command;
 use crate::support::{TestCluster, build_transfer, compile_shim, wait_until};
 
-const CHECK: &str = "backup check backup";
+const CHECK: &str = "backup check backup --stopped-replica 0,1,2,3,4";
 const LATER_BLOCKS: &str = "after the backup's height";
 
 /// Returns a stopped region whose first replica has a transfer of 7 that the backup lacks.
@@ -268,7 +268,7 @@ async fn zeroed_end_of_a_surviving_log_is_reported() {
     .await;
     cluster.controller.kill(replica).await.unwrap();
     assert_refusal(&cluster, &format_disk_copy(replica), expected).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     assert_refusal(&cluster, &format_region_restore(replica), expected).await;
     cluster.run_json(&format!("{} --accept-rollback", format_region_restore(replica))).await;
 }

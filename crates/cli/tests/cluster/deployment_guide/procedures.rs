@@ -297,7 +297,9 @@ async fn host_is_replaced_and_its_region_restored() {
     for host in hosts[1..3].iter().rev() {
         host.run_script(&format!("{create} --from-disk etc/server.toml"), "").await;
     }
-    operator.run_script("zledger backup check ../backup --timeout 60", "").await;
+    operator
+        .run_script("zledger backup check ../backup --stopped-replica 0,1,2,3 --timeout 60", "")
+        .await;
     for host in &hosts[..3] {
         let options = "--config etc/server.toml --whole-region --move-aside";
         host.run_script(&format!("zledger backup restore ../backup {options}"), "").await;
