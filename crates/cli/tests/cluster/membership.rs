@@ -283,7 +283,7 @@ async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
 
 #[tokio::test]
 async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
-    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 2).await;
+    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 3).await;
     run_under_load(&cluster, async || {
         for index in [1, 2] {
             cluster
@@ -295,16 +295,17 @@ async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
             assert_eq!(report["leader"], index);
         }
         assert_ne!(cluster.run_json("admin transfer-leadership sg").await["leader"], 0);
-        cluster.run_text("admin remove-replica sg 0").await;
-        assert_eq!(
-            list_field(&cluster.run_json("admin remove-replica sg 1").await, "replica"),
-            [2]
-        );
+        let error = cluster.run_failing("admin remove-replica sg 0").await;
+        assert!(error.contains("would leave 2 voters"), "{error}");
+        cluster
+            .run_text(&format!("admin add-replica sg {}", get_url(&cluster, "sg", 3).await))
+            .await;
+        let report = cluster.run_json("admin remove-replica sg 0").await;
+        assert_eq!(list_field(&report, "replica"), [1, 2, 3]);
     })
     .await;
     for (command, expected) in [
-        ("remove-replica sg 2", "replica 2 is the only voter of sg"),
-        ("rotate-key sg 0", "sg has no replica 0; its members are [2]"),
+        ("rotate-key sg 0", "sg has no replica 0; its members are [1, 2, 3]"),
         ("members nowhere", "unknown region"),
         ("rotate-key sg 2 --credential auditor", "403"),
     ] {
@@ -315,8 +316,19 @@ async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
 }
 
 #[tokio::test]
+async fn region_of_two_voters_shrinks_to_one_but_starts_no_replacement() {
+    let cluster = start_cluster(&["sg"], 2, |options| options.topology.spare_count = 1).await;
+    let replacement = format!("admin replace-replica sg 0 {}", get_url(&cluster, "sg", 2).await);
+    assert!(cluster.run_failing(&replacement).await.contains("would leave 2 voters"));
+    assert_eq!(list_field(&cluster.run_json("admin remove-replica sg 0").await, "replica"), [1]);
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+    let error = cluster.run_failing("admin remove-replica sg 1").await;
+    assert!(error.contains("replica 1 is the only voter of sg"), "{error}");
+}
+
+#[tokio::test]
 async fn change_needs_a_majority_before_and_after_it() {
-    let cluster = start_cluster(&["sg"], 3, |options| options.peer_proxies = true).await;
+    let cluster = start_cluster(&["sg"], 5, |options| options.peer_proxies = true).await;
     let replicas = cluster.list_leader_first("sg").await;
     let remove_replica = async |replica: u8| {
         let request =
@@ -324,12 +336,12 @@ async fn change_needs_a_majority_before_and_after_it() {
         let client = cluster.pin_client("operator", &replicas[0]);
         client.send_admin_command("sg", &request).await.unwrap_err().to_string()
     };
-    cluster.controller.kill(&replicas[1]).await.unwrap();
+    cluster.kill_replicas(&replicas[1..3]).await;
     cluster.wait_for_checkpoint("sg", |_| true).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
-    let error = remove_replica(replicas[2].index).await;
+    let error = remove_replica(replicas[3].index).await;
     assert!(error.contains("would have no majority"), "{error}");
-    cluster.restart_replicas(&replicas[1..2]).await;
+    cluster.restart_replicas(&replicas[1..3]).await;
 
     cluster.controller.isolate(&replicas[0], Isolation::Full).await.unwrap();
     let error = remove_replica(replicas[1].index).await;

@@ -108,13 +108,17 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    /// Fails unless this replica leads a majority, and the region would keep one after `change`.
+    /// Fails unless this replica leads a majority, and the region would keep one after `change`,
+    /// or if a removal would leave two voters. The chain has such removals of earlier releases.
     /// A change that does not apply passes, so that its id gets a recorded outcome.
     async fn check_member_change(&self, change: &MemberChange) -> Result<(), ServiceError> {
         let (membership, current) = self.read_current_members().await?;
         let Ok(successor) = membership.derive_successor(change, LATEST_HEIGHT) else {
             return Ok(());
         };
+        if [membership.get_current(), &successor].map(|it| it.list_voters().count()) == [3, 2] {
+            return Err(ServiceError::Unsupported(MemberChangeError::TwoVoters.to_string()));
+        }
         if let MemberChange::Promote(learner) = change {
             require_current(current, *learner)?;
         }

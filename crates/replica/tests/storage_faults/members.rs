@@ -93,23 +93,25 @@ fn recorded_removal_takes_effect_only_while_the_new_set_has_a_majority() {
 
 #[test]
 fn resend_of_a_recorded_removal_gets_its_outcome_from_a_follower() {
-    let mut region = Region::create(3, 0);
+    let mut region = Region::create(4, 0);
     region.run_for(200);
     let leader = region.wait_for_leader();
-    let (follower, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (follower, removed) = ((leader + 1) % 4, (leader + 2) % 4);
     let expected = region.submit(leader, build_removal(removed)).unwrap();
     region.run_for(200);
     assert_eq!(region.submit(follower, build_removal(removed)).unwrap(), expected);
 }
 
-/// One follower is isolated `delay_ms` after the leader got the removal of the other.
+/// One follower of five voters is down. Another is isolated `delay_ms` after the leader got the
+/// removal of a third.
 #[test]
 fn removal_counts_no_follower_that_has_just_become_silent() {
     for delay_ms in (0..).step_by(5) {
-        let mut region = Region::create(3, 4);
+        let mut region = Region::create(5, 4);
         region.run_for(200);
         let leader = region.wait_for_leader();
-        let (silent, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+        let [silent, removed, dead] = [1, 2, 3].map(|offset| (leader + offset) % 5);
+        region.kill(dead);
         let (service, requests) = (region.get_service(leader), build_removal(removed));
         let mut command = pin!(service.submit(Default::default(), requests, ReceiptMode::Shared));
         for _ in 0..delay_ms / 5 {
@@ -122,7 +124,7 @@ fn removal_counts_no_follower_that_has_just_become_silent() {
         assert!(delay_ms > 0 || matches!(result, Err(ServiceError::Unavailable(_))), "{result:?}");
         region.run_for(2000);
         region.send_transfers(4);
-        assert_eq!(count_voters(&region, leader), 3, "after {delay_ms} ms");
+        assert_eq!(count_voters(&region, leader), 5, "after {delay_ms} ms");
         if is_recorded {
             break;
         }
@@ -153,13 +155,14 @@ fn resent_or_conflicting_command_does_not_move_the_leadership() {
     }
 }
 
-/// Records the removal of one follower of three, and kills the other. Returns the leader.
+/// Records the removal of one follower among five voters, and kills two others. Returns the leader.
 fn create_pending_removal() -> (Region, usize) {
-    let mut region = Region::create(3, 4);
+    let mut region = Region::create(5, 4);
     region.run_for(200);
     let leader = region.wait_for_leader();
-    region.submit(leader, build_removal((leader + 2) % 3)).unwrap();
-    region.kill((leader + 1) % 3);
+    region.submit(leader, build_removal((leader + 1) % 5)).unwrap();
+    region.kill((leader + 2) % 5);
+    region.kill((leader + 3) % 5);
     region.run_for(3000);
     (region, leader)
 }
@@ -173,21 +176,40 @@ fn endorsed_sets_are_readable_while_a_removal_stays_pending() {
 
 /// The pending set is signed, so that any other successor would be a fork.
 #[test]
-#[should_panic(expected = "member set 1 is not endorsed yet")]
-fn lost_voter_can_be_removed_while_the_pending_set_needs_it() {
+fn pending_set_that_has_lost_its_majority_admits_no_other_change() {
     let (mut region, leader) = create_pending_removal();
-    let change = MemberChange::Remove((leader as u8 + 1) % 3);
-    region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap();
+    let change = MemberChange::Remove((leader as u8 + 2) % 5);
+    let error =
+        region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap_err();
+    assert!(error.to_string().contains("member set 1 is not endorsed yet"), "{error}");
+}
+
+#[test]
+fn removal_that_leaves_two_voters_is_refused_and_the_region_survives_a_loss() {
+    let mut region = Region::create(3, 4);
+    region.run_for(200);
+    let leader = region.wait_for_leader();
+    let error = region.submit(leader, build_removal((leader + 2) % 3)).unwrap_err();
+    assert!(
+        matches!(&error, ServiceError::Unsupported(it) if it.contains("leave 2 voters")),
+        "{error}"
+    );
+    region.kill((leader + 1) % 3);
+    region.run_for(3000);
+    region.send_transfers(4);
+    assert_eq!(region.get_service(leader).get_membership().pending, None);
+    assert_eq!(count_voters(&region, leader), 3);
 }
 
 #[test]
 fn removal_counts_no_voter_that_has_lost_its_key() {
-    let mut region = Region::create(3, 4);
+    let mut region = Region::create(5, 4);
     let leader = region.wait_for_leader();
-    let keyless = (leader + 1) % 3;
+    region.kill((leader + 3) % 5);
+    let keyless = (leader + 1) % 5;
     region.get_service(keyless).attach_key_store(ReplacedKey).unwrap();
     region.run_for(2000);
-    let error = region.submit(leader, build_removal((leader + 2) % 3)).unwrap_err();
+    let error = region.submit(leader, build_removal((leader + 2) % 5)).unwrap_err();
     assert!(error.to_string().contains("would have no majority"), "{error}");
 }
 

@@ -14,7 +14,7 @@ use zledger_client::api::{
     AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, ProblemCode, Status, Uuid,
 };
 use zledger_client::{Client, ClientConfig};
-use zledger_types::MAX_REPLICA_COUNT;
+use zledger_types::{MAX_REPLICA_COUNT, MemberChangeError};
 
 use super::Administrator;
 use crate::client::output::{format_table, print_document};
@@ -181,6 +181,9 @@ impl<'a> Region<'a> {
         };
         let is_full = self.count_voters() == MAX_REPLICA_COUNT;
         if !is_resumed {
+            let removes_voter =
+                replaced.is_some_and(|old| self.find_member(old).is_ok_and(|it| it.is_voter));
+            ensure!(!removes_voter || self.count_voters() != 2, MemberChangeError::TwoVoters);
             ensure!(
                 replaced.is_some() || !is_full,
                 "{} has {MAX_REPLICA_COUNT} voters, the maximum",
@@ -276,6 +279,8 @@ impl<'a> Region<'a> {
             "replica {index} is the only voter of {}",
             self.name
         );
+        // The leader refuses it too, but only after the handover.
+        ensure!(!is_voter || self.count_voters() != 3, MemberChangeError::TwoVoters);
         if self.get_leader().await? == Some(index) {
             self.transfer_leadership(None).await?;
         }
