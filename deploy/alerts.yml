@@ -236,7 +236,7 @@ groups:
 
       - alert: ZledgerStorageDamage
         expr: >-
-          zledger_storage_damage_age_seconds < 3600 or increase(zledger_storage_damages_total[1h]) > 0 unless zledger_storage_damage_age_seconds
+          zledger_storage_damage_age_seconds < 3600
         for: 0s
         labels: { severity: ticket }
         annotations:

@@ -255,7 +255,7 @@ tests:
   - name: damage, an alarm and the last 30 days of a certificate
     interval: 1m
     input_series:
-      - { series: 'zledger_storage_damages_total{region="sg",replica="0"}', values: 3x9 4x9 }
+      - { series: 'zledger_storage_damage_age_seconds{region="sg",replica="0"}', values: 7200x9 0+60x9 }
       - { series: 'zledger_alarm{region="sg",replica="0",subject="fra",kind="fork"}', values: _x10 1x9 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="replica"}', values: 2592540x19 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="bank"}', values: 2592540x19 }

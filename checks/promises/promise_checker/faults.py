@@ -137,9 +137,8 @@ class RegionFaults(Injector):
             self._rotate_key_then_restore,
             self._replace_replica,
             self._interrupt_batch,
+            self._reboot_old_disks,
         ]
-        # A leader of the previous release does not wait for the current disks.
-        return episodes + ([] if self.client.has_previous_release else [self._reboot_old_disks])
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
         """Run the `dev` command `name` on each of `replicas`."""

@@ -74,11 +74,9 @@ impl ReplicaHistory {
         url: String,
         reply: Result<Status, String>,
     ) -> ReplicaReport {
-        let (error, mut status) = (reply.as_ref().err().cloned(), reply.ok());
+        let (error, status) = (reply.as_ref().err().cloned(), reply.ok());
         let mut disk_remaining_seconds = None;
-        if let Some(status) = &mut status {
-            // A replica of version 0.1.0 does not mark them itself.
-            status.mark_blocked_links();
+        if let Some(status) = &status {
             disk_remaining_seconds = self.measure_disk(instant, status);
             self.last_sample = Some(Sample { time, status: status.clone() });
         }

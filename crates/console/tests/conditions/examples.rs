@@ -143,7 +143,6 @@ pub fn list_examples() -> Vec<Example> {
         ("/va/1/storage/damage_age_ms", json!(3_599_000)),
     ];
     add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &damage);
-    add(&["ZledgerStorageDamage"], "damaged files", &damage[..2]);
     add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",

@@ -61,7 +61,8 @@ pub fn build_replies(edits: &[Edit], minute: u64) -> Replies {
     let regions: std::collections::BTreeMap<String, Vec<Option<Status>>> =
         serde_json::from_value(document).unwrap();
     let convert_region = |(name, statuses): (String, Vec<Option<Status>>)| {
-        let replies = statuses.into_iter().enumerate().map(|(position, status)| {
+        let replies = statuses.into_iter().enumerate().map(|(position, mut status)| {
+            status.iter_mut().for_each(Status::mark_blocked_links);
             (format!("{name}-{position}"), status.ok_or_else(|| "cannot connect".to_owned()))
         });
         (name.clone(), replies.collect())

@@ -60,7 +60,6 @@ fn a_region_that_the_cluster_file_lacks_is_unchecked() {
     assert!(matches!(&overview.unknown_links[..], [only] if only.source == "va"));
 }
 
-/// The edited statuses are those of version 0.1.0, whose links stay `connected`.
 #[test]
 fn a_link_shows_why_no_transfer_passes() {
     assert_eq!(list_blocked_reasons(&observe_ledger(&[])), [None; 2]);

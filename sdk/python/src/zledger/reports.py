@@ -160,6 +160,6 @@ class Reconciliation(Reply):
     totals: dict[str, Totals]
     sources: dict[str, ReportSource]
     banks: list[BankReport]
-    stopped_regions: list[str] | None = None
+    stopped_regions: list[str]
     """The regions that an alarm has stopped. Unless it is empty, the ledger does not reconcile,
-    although the equations hold. It is None from a replica of version 0.1.0, which does not say."""
+    although the equations hold."""
