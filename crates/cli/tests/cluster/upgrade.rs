@@ -1,6 +1,6 @@
-//! A rolling upgrade of 21 replicas that an earlier release created, wrote and runs.
+//! An upgrade of 21 replicas that an earlier release created, wrote and runs.
 //!
-//! `checks/upgrade/run` builds each release from the repository's history, and runs this test.
+//! `checks/upgrade/run` builds that release from the repository's history, and runs this test.
 
 use std::cell::Cell;
 use std::fs;
@@ -17,7 +17,7 @@ use zledger_types::ProtocolVersion;
 
 use crate::iso20022::payment::{Payment, format_message, send_message};
 use crate::support::{
-    BINARY, DevUp, Ledger, TIMEOUT, build_transfer, reserve_processes, wait_for_value,
+    BINARY, DevUp, Ledger, TIMEOUT, build_transfer, reserve_processes, wait_for_value, wait_until,
 };
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -183,7 +183,10 @@ impl Deployment {
         assert_eq!(statuses.await.unwrap(), ["ACSC"]);
         let Payment { debtor, creditor, .. } = payment;
         let mut outputs = Vec::new();
-        for (amount, options) in [(10, " --label march"), (100, ""), (100, " --resume")] {
+        let mut imports = vec![(10, " --label march"), (100, "")];
+        // Only this release finds the rows of an import without a label under a new one.
+        imports.push((100, if binary == self.old_binary { " --resume" } else { " --label again" }));
+        for (amount, options) in imports {
             let rows = format!(
                 "debit_account,credit_account,amount,currency\n{debtor},{creditor},{amount},JPY\n"
             );
@@ -201,17 +204,17 @@ impl Deployment {
         }
     }
 
-    async fn upgrade_cluster(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
-        self.upgrade_replicas("sg", 0..REPLICA_COUNT).await;
-        self.controller.heal(None, false).await.unwrap();
+    async fn wait_until_settled(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
         for (request, _) in backlog {
             assert_eq!(self.ledger.wait_until_final(request).await, (OutcomeStatus::Settled, None));
         }
-        // Release 0.1.0 does not answer the call for its versions.
-        let cause = match self.old_version {
-            1 => "fra is unreachable, or its leader runs an older".to_owned(),
-            version => format!("of fra supports only version {version}"),
-        };
+    }
+
+    async fn upgrade_one_replica_at_a_time(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        self.upgrade_replicas("sg", 0..REPLICA_COUNT).await;
+        self.controller.heal(None, false).await.unwrap();
+        self.wait_until_settled(backlog).await;
+        let cause = format!("of fra supports only version {}", self.old_version);
         self.assert_activation_is_refused(&cause).await;
 
         for region in ["fra", "va"] {
@@ -224,7 +227,45 @@ impl Deployment {
             format!("replica {} of va supports only version {}", follower.index, self.old_version);
         self.assert_activation_is_refused(&cause).await;
         self.restart_replica(&follower, BINARY.as_ref()).await;
+    }
 
+    /// For a release beside which this one does not run.
+    async fn upgrade_one_region_at_a_time(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        let follower = self.find_follower("sg").await;
+        self.install_binary(BINARY.as_ref());
+        self.controller.apply_action(&follower, ReplicaAction::Stop).await.unwrap();
+        self.controller.restart(&follower).await.unwrap();
+        let client = self.ledger.pin_client("operator", &follower);
+        wait_until("the upgraded replica names the step to take", async || {
+            let cause = client.get_status("sg").await.ok().and_then(|it| it.waiting_for);
+            cause.is_some_and(|it| it.contains(ProtocolVersion::OUTDATED_PEER_STEP))
+        })
+        .await;
+        self.controller.heal(None, false).await.unwrap();
+        for region in REGIONS {
+            let replicas =
+                Vec::from_iter((0..REPLICA_COUNT).map(|it| ReplicaName::new(region, it)));
+            for replica in &replicas {
+                self.controller.apply_action(replica, ReplicaAction::Stop).await.unwrap();
+            }
+            for replica in &replicas {
+                self.controller.restart(replica).await.unwrap();
+            }
+            for replica in &replicas {
+                self.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+            }
+            if region == "sg" {
+                self.assert_activation_is_refused("or runs a release before 0.3").await;
+            }
+        }
+        self.wait_until_settled(backlog).await;
+    }
+
+    async fn upgrade_cluster(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        match self.old_version < ProtocolVersion::MIN_PEER.0 {
+            true => self.upgrade_one_region_at_a_time(backlog).await,
+            false => self.upgrade_one_replica_at_a_time(backlog).await,
+        }
         assert_eq!(self.get_protocol_version("sg").await, self.old_version);
         let arguments = format!("admin activate-version {NEW_VERSION} --timeout 90");
         self.run_command(BINARY.as_ref(), &arguments).await;

@@ -117,13 +117,6 @@ impl<P: Ports> Service<P> {
         outbox.len().saturating_sub(view.channels[region.index()].resolving_index)
     }
 
-    fn describe_leader_wait(&self) -> String {
-        match self.context.peer_versions.describe_outdated_replicas() {
-            Some(cause) => format!("a leader; {cause}"),
-            None => "a leader, which needs a majority of the region".to_owned(),
-        }
-    }
-
     /// Returns what the replica waits for before it is ready.
     pub(super) fn get_wait_reason(&self) -> Option<String> {
         if let Err(error) = self.context.health.check_running() {
@@ -134,6 +127,11 @@ impl<P: Ports> Service<P> {
         }
         let consensus = *self.context.consensus_status.lock();
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        if consensus.leader.is_none()
+            && let Some(cause) = self.context.peer_versions.describe_outdated_replicas()
+        {
+            return Some(format!("a leader; {cause}"));
+        }
         if consensus.leader.is_none()
             && let Some(reason) = self.context.cluster_id.describe_wait()
         {
@@ -146,7 +144,7 @@ impl<P: Ports> Service<P> {
             // Nobody contacts a replica that is no member, so every other reason would follow.
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
-            (None, None) => Some(self.describe_leader_wait()),
+            (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
             _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
                 Some(format!("its id index, which lacks {count} stored blocks"))
             }
