@@ -160,6 +160,10 @@ fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
     }
 
     let part = Part(administration).encode().split_off(2);
+    let has_resumed_local_writes = !administration.has_resumed_local_writes;
+    let other =
+        Part(&Administration { has_resumed_local_writes, ..administration.clone() }).encode();
+    let distance_from_end = part.iter().rev().zip(other.iter().rev()).position(|(a, b)| a != b);
     // A marker and `changed_height` precede the fields that no later command has changed.
     let (marker, fields) = part.split_at(10);
     let count_height_bytes = |bytes: &[u8]| bytes.iter().position(|&it| it < 0x80).unwrap() + 1;
@@ -169,8 +173,7 @@ fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
         let (offset, expected) =
             (count_height_bytes(stored), &fields[count_height_bytes(fields)..]);
         assert!(stored[offset..].starts_with(expected));
-        // `has_resumed_local_writes` is the last field.
-        stored[offset + expected.len() - 1] = 1;
+        stored[offset + expected.len() - 1 - distance_from_end.unwrap()] = 1;
         *trailer = None;
     });
 }
