@@ -30,3 +30,5 @@ was expected to fail before.
 **Open.** A replica that restarts in that state measures the duration again, and as the leader applies the limit that long. A command that
 records the end would prevent that, but changes the chain's format, and was not tried.
 `restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time` is expected to fail.
+
+**Later.** At protocol version 4, limits [count down in the log](ledger-time.md#drain-limits), and that test passes.

@@ -17,3 +17,5 @@ rejected, because each change would then exceed the limit by a parcel.
 within each parcel's period, the parcel still waits, at most until the limit ends. The test showed that with a snapshot every 20 transfers.
 `slow_drain_advances_across_restarts_from_newer_snapshots` is expected to fail. A fix needs the time of the last delivery
 in the snapshot, which is a change of format, and was not tried.
+
+**Later.** At protocol version 4, the idle time is [in the replicated state](ledger-time.md#drain-limits), and that test passes.

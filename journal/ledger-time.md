@@ -156,3 +156,21 @@ safely ahead, so all that the clocks have not passed wait. Without a reboot, onl
 one cursor, which is what makes each hold end once. Skipping a hold needs a set of open sequence numbers in both regions, in heads and in
 the auditor. Deciding it at once is wrong at one of the two bounds, and final. A link that delivers holds also delivers samples, so the
 wait needs clocks that disagree, two regions that disagree without a third, or a ledger time in the future, and each has an alert.
+
+## Drain limits
+
+A limit ended at a ledger time. It therefore ended early when clocks that were behind were corrected, and needed two timers in each
+replica's memory for the periods in which that time stands still (bugs [235](bug-235-limits-and-wall-clocks.md) and
+[273](bug-273-slow-drain-starved-by-leader-changes.md)). A restart lost both: an ended limit came back, and a slow drain never earned a parcel.
+
+From protocol version 4 on, the state has each limit's remaining duration, and the time since its channel last delivered. While a limit
+exists, the leader records its elapsed monotonic time every 250 ms. Both timers are gone, also before the activation, where a limit is
+again only a ledger time.
+
+| Option | Verdict |
+|---|---|
+| Record the elapsed time in each seal | Not built. Seals are 15 ms apart in a drain, where each count would copy the settings, and 1 s apart when idle, which is the whole term of a leader in `slow_drain_advances_within_its_limit_across_leader_changes` |
+| One command when the limit ends | Not built. A new leader would not know how much is left |
+| **A command of its own, four times a second** | Chosen. A limit of one day adds 345,600 small blocks |
+
+A limit never ends early. It is lengthened by the time without a leader, and by up to 250 ms for each change of leader or new limit.

@@ -293,9 +293,10 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
-	SetGlobalBase   *struct{ Number, Term uint64 }
-	RecordMemberSet *endorsedMemberSet
-	RecordFinalHead *certifiedHead `version:"3"`
+	SetGlobalBase        *struct{ Number, Term uint64 }
+	RecordMemberSet      *endorsedMemberSet
+	RecordFinalHead      *certifiedHead `version:"3"`
+	CountDownDrainLimits *uint32        `version:"4"`
 }
 
 type globalEntry struct {

@@ -19,7 +19,7 @@ use crate::output::Outputs;
 use crate::peer::Peer;
 use crate::rollback::RollbackDetector;
 use crate::routing::Router;
-use crate::{DrainIdleTimes, GatewayOutput, GatewayStore};
+use crate::{GatewayOutput, GatewayStore};
 
 /// The largest payload of [`Gateway::send_routed`].
 pub const MAX_ROUTED_BYTES: usize = 4 << 20;
@@ -37,8 +37,6 @@ pub struct GatewayConfig {
     pub seed: u64,
     /// The height of the first block after the region's last restore from a backup, or 0.
     pub restore_height: u64,
-    /// What this replica has recorded before its term.
-    pub drain_idle_times: DrainIdleTimes,
 }
 
 /// A region's interface to the other regions, for one term of one regional leader.
@@ -74,14 +72,12 @@ impl<S: GatewayStore> Gateway<S> {
         view: Arc<RegionView>,
         now: Now,
     ) -> io::Result<Self> {
-        let GatewayConfig { genesis, signer, settings, seed, restore_height, drain_idle_times } =
-            config;
+        let GatewayConfig { genesis, signer, settings, seed, restore_height } = config;
         let region = signer.region;
         let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
-        let peers = (genesis.region_ids().filter(|id| *id != region)).map(|id| {
-            (id, Peer::new((region, id), incarnation, settings, &drain_idle_times, &view, now))
-        });
+        let peers = (genesis.region_ids().filter(|id| *id != region))
+            .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
         Ok(Self {
             region,
             restore_height,

@@ -46,4 +46,3 @@ mod throttle;
 pub use gateway::{Gateway, GatewayConfig, MAX_ROUTED_BYTES};
 pub use output::GatewayOutput;
 pub use store::GatewayStore;
-pub use throttle::DrainIdleTimes;

@@ -20,7 +20,7 @@ use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status}
 use crate::output::Outputs;
 use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
-use crate::throttle::{DrainIdleTimes, DrainThrottle};
+use crate::throttle::DrainThrottle;
 
 /// The interval between statuses while the report does not change.
 const MAX_STATUS_INTERVAL_MS: u64 = 250;
@@ -97,7 +97,6 @@ impl Peer {
         (region, id): (RegionId, RegionId),
         incarnation: u64,
         settings: LinkSettings,
-        idle_times: &DrainIdleTimes,
         view: &RegionView,
         now: Now,
     ) -> Self {
@@ -112,7 +111,9 @@ impl Peer {
             arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
-            throttle: DrainThrottle::new(idle_times.get_idle_ms(view, id)),
+            throttle: DrainThrottle::new(
+                view.administration.get_drain_idle_ms(id, view.peers[id.index()].decided_count),
+            ),
             flush_extent: FlushExtent::default(),
             session: None,
         }
@@ -210,7 +211,7 @@ impl Peer {
             self.link.set_settings(settings);
         }
         let own_head = cut.get_head(self.region);
-        // Clocks that step back do not revive a limit.
+        // Before protocol version 4, clocks that step back must not revive a limit.
         let time_ms = own_head.map_or(0, |head| get_unix_ms(head.time_ms)).max(now.unix_ms);
         let drain_limit = view.administration.get_drain_limit(self.id, time_ms);
         let (region_view, view) = (view, &view.peers[self.id.index()]);

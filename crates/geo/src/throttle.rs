@@ -3,57 +3,11 @@
 //! Holds beyond the limit are not proposed. They fill the receiver's window, after which the rest
 //! stays in the sender's outbox. Outcomes, heads and global consensus are never limited.
 
-use std::collections::BTreeMap;
-
-use zledger_types::{DrainLimit, MAX_PARCEL_SIZE, Now, RegionId, RegionView, get_unix_ms};
+use zledger_types::{DrainLimit, MAX_PARCEL_SIZE, Now};
 
 /// Unused allowance accumulates for this long, which must exceed the commit latency.
 const BURST_US: u64 = 250_000;
 const MICROS_PER_SECOND: u128 = 1_000_000;
-
-/// A source's limit, and the number of its holds that were decided.
-type DrainState = (DrainLimit, u64);
-
-/// The ledger time for which each limited channel has delivered nothing.
-///
-/// Every replica keeps it, so that a new leader starts with the allowance of that time. At a low
-/// rate, a full parcel can need more than one leader's term.
-#[derive(Clone, Debug, Default)]
-pub struct DrainIdleTimes {
-    /// By source: its state, and the first later time after the seal that introduced that state.
-    /// That seal's own time is too early if ledger time was paused.
-    states: BTreeMap<RegionId, (DrainState, Option<u64>)>,
-    last_seal_ms: u64,
-}
-
-impl DrainIdleTimes {
-    /// Takes the state at a sealed block whose ledger time is `time_ms`.
-    pub fn record_seal(&mut self, view: &RegionView, time_ms: u64) {
-        let unix_ms = get_unix_ms(time_ms);
-        if unix_ms > std::mem::replace(&mut self.last_seal_ms, unix_ms) {
-            self.states.values_mut().for_each(|(_, since_ms)| _ = since_ms.get_or_insert(unix_ms));
-        }
-        self.states.retain(|&source, (state, _)| get_drain_state(view, source) == Some(*state));
-        for &source in view.administration.drain_limits.keys() {
-            if let Some(state) = get_drain_state(view, source) {
-                self.states.entry(source).or_insert((state, None));
-            }
-        }
-    }
-
-    /// Returns 0 if `view` has a delivery or a limit that the last seal lacks.
-    pub(crate) fn get_idle_ms(&self, view: &RegionView, source: RegionId) -> u64 {
-        (self.states.get(&source))
-            .filter(|(state, _)| get_drain_state(view, source) == Some(*state))
-            .and_then(|(_, since_ms)| self.last_seal_ms.checked_sub((*since_ms)?))
-            .unwrap_or(0)
-    }
-}
-
-fn get_drain_state(view: &RegionView, source: RegionId) -> Option<DrainState> {
-    let limit = view.administration.drain_limits.get(&source)?;
-    Some((*limit, view.peers[source.index()].decided_count))
-}
 
 /// A token bucket whose balance is a sequence number.
 pub(crate) struct DrainThrottle {

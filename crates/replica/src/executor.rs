@@ -14,7 +14,6 @@ use zledger_types::{
 
 use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
-use crate::drain_expiry::DrainExpiry;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
 use crate::restore::is_restored_between;
 use crate::settings::TICK_US;
@@ -56,7 +55,6 @@ pub struct Executor {
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
     account_check: AccountCheck,
-    drain_expiry: DrainExpiry,
 }
 
 /// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
@@ -78,7 +76,6 @@ impl Executor {
             large_queries: VecDeque::new(),
             schedule: SnapshotSchedule::default(),
             account_check: AccountCheck::default(),
-            drain_expiry: DrainExpiry::default(),
         }
     }
 
@@ -91,9 +88,6 @@ impl Executor {
         self.clear_recorded_attestation(&block)?;
         self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
         let changes_settings = self.ledger.administration().changed_height == entry.index;
-        if changes_settings {
-            self.drain_expiry.restart_timers(&block.requests);
-        }
         let concerns_gateway = !block.commands.is_empty() || changes_settings;
         // The outbox limit must count every acknowledged hold.
         let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
@@ -123,15 +117,7 @@ impl Executor {
         self.record_work(&block, ports);
         let history = &self.context.history;
         let status = *self.context.consensus_status.lock();
-        let new_view = changes_view.then(|| {
-            let mut view = self.ledger.get_view();
-            self.drain_expiry.remove_ended_limits(
-                &mut view.administration,
-                ledger_ms,
-                now.monotonic_ms(),
-            );
-            Arc::new(view)
-        });
+        let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
         if seal.is_some() {
             let (height, digest) = (entry.index, self.ledger.compute_state_digest());

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::LogSource;
-use zledger_geo::{DrainIdleTimes, Gateway, GatewayConfig, GatewayOutput, GatewayStore};
+use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
@@ -141,7 +141,6 @@ pub struct GatewayHost {
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
     sampler: RegionSampler,
-    drain_idle_times: DrainIdleTimes,
     seed: u64,
     next_tick_us: u64,
 }
@@ -156,7 +155,6 @@ impl GatewayHost {
             gateway: None,
             has_pending_members: false,
             sampler: RegionSampler::default(),
-            drain_idle_times: DrainIdleTimes::default(),
             seed,
             next_tick_us: 0,
         }
@@ -181,7 +179,6 @@ impl GatewayHost {
                     signer: self.context.signer.clone(),
                     settings: self.context.settings.link,
                     seed: self.seed.wrapping_add(leadership.start_height),
-                    drain_idle_times: self.drain_idle_times.clone(),
                 };
                 let store = HistoryStore(self.context.clone());
                 let now = self.context.read_time(ports.now());
@@ -296,9 +293,6 @@ impl Actor for GatewayHost {
     type Input = GatewayInput;
 
     fn handle(&mut self, input: GatewayInput, ports: &impl Ports) -> io::Result<()> {
-        if let GatewayInput::Head(head, view, _) = &input {
-            self.drain_idle_times.record_seal(view, head.time_ms);
-        }
         match input {
             GatewayInput::Leadership(leadership) => {
                 self.leadership = leadership;

@@ -22,7 +22,6 @@ mod certifier;
 mod cluster_id;
 mod commit_record;
 mod context;
-mod drain_expiry;
 mod executor;
 mod fair_queue;
 mod gateway_host;

@@ -96,6 +96,11 @@ impl Relations {
             Control::RecordFinalHead(certified) => {
                 self.get_final_channel(&certified.head)?.0.closure.has_peer_closed = true;
             }
+            &Control::CountDownDrainLimits(elapsed_ms) => {
+                let get_count = |source: RegionId| self.channels[source.index()].view.decided_count;
+                Arc::make_mut(&mut self.administration)
+                    .count_down_drain_limits(elapsed_ms, get_count);
+            }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());

@@ -4,11 +4,14 @@
 //! which makes a retry safe, and its event has a receipt and names the operator. Each region
 //! records its own commands, so a region that is cut off can still be administered.
 
+mod drain;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::drain::{DrainCountdown, DrainLimit};
 use crate::{
     BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
     InitialCredential, IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason,
@@ -135,23 +138,6 @@ impl AdminAction {
     }
 }
 
-/// A limit on the rate at which one region's transfers are credited or refused.
-///
-/// A channel is ordered, so new transfers wait behind the backlog and count toward the limit. It
-/// expires, so that a forgotten pause cannot strand them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DrainLimit {
-    /// 0 if the drain is paused.
-    pub transfers_per_second: u32,
-    /// The Unix time from which the limit no longer applies.
-    pub expires_at_ms: u64,
-}
-
-impl DrainLimit {
-    /// The longest duration of one limit.
-    pub const MAX_DURATION_MS: u64 = 24 * 3600 * 1000;
-}
-
 /// The part of a region's replicated state that [`AdminAction`]s change.
 ///
 /// The fields after `protocol_version` are stored only from version 2 on, and so must keep their
@@ -163,7 +149,7 @@ pub struct Administration {
     pub changed_height: u64,
     /// If present, it overrides each replica's configuration file.
     pub link: Option<LinkSettings>,
-    /// By sending region. Use [`Self::get_drain_limit`], which omits the expired ones.
+    /// By sending region, before version 4. Use [`Self::get_drain_limit`], which omits the expired ones.
     pub drain_limits: BTreeMap<RegionId, DrainLimit>,
     /// The client credentials that were issued or revoked.
     pub credentials: Credentials,
@@ -185,6 +171,9 @@ pub struct Administration {
     /// Stored from version 4 on. Use [`Self::get_debit_scope`].
     #[serde(skip)]
     pub debit_scopes: BTreeMap<BankId, DebitScope>,
+    /// Replaces `drain_limits` from version 4 on.
+    #[serde(skip)]
+    pub drain_countdowns: BTreeMap<RegionId, DrainCountdown>,
 }
 
 /// The block in which a command is executed.
@@ -249,12 +238,12 @@ impl Administration {
             AdminAction::ResetTime => {
                 require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
                 next.time_epoch += 1;
-                next.drain_limits.clear();
+                next.remove_drain_limits(|_| true);
             }
             AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
-                next.drain_limits.retain(|peer, _| !sources.contains(peer));
+                next.remove_drain_limits(|peer| sources.contains(peer));
             }
             AdminAction::IssueCredential { credential, record, replaces } => {
                 next.credentials.issue(*credential, record)?;
@@ -288,6 +277,7 @@ impl Administration {
                 next.protocol_version = version;
             }
         }
+        next.start_drain_countdowns(context.time_ms);
         Ok(next)
     }
 
@@ -301,11 +291,6 @@ impl Administration {
         let is_restricted = self.protocol_version >= ProtocolVersion::V4;
         let default = if is_restricted { DebitScope::Home } else { DebitScope::Any };
         self.debit_scopes.get(&bank).copied().unwrap_or(default)
-    }
-
-    /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.
-    pub fn get_drain_limit(&self, source: RegionId, time_ms: u64) -> Option<DrainLimit> {
-        self.drain_limits.get(&source).copied().filter(|limit| time_ms < limit.expires_at_ms)
     }
 }
 

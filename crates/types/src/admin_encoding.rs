@@ -33,7 +33,8 @@ impl<'de> Deserialize<'de> for AllFields<Administration> {
 impl Serialize for Administration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.protocol_version >= ProtocolVersion::V4 {
-            return (VERSION_4_MARKER, (AllFields(self), &self.debit_scopes)).serialize(serializer);
+            let fields = (AllFields(self), &self.debit_scopes, &self.drain_countdowns);
+            return (VERSION_4_MARKER, fields).serialize(serializer);
         }
         if self.protocol_version > ProtocolVersion::V1 {
             return (VERSION_2_MARKER, AllFields(self)).serialize(serializer);
@@ -62,9 +63,9 @@ impl<'de> Visitor<'de> for LayoutVisitor {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
         if changed_height == VERSION_4_MARKER {
-            let (AllFields(administration), debit_scopes) =
+            let (AllFields(administration), debit_scopes, drain_countdowns) =
                 parts.next_element()?.ok_or_else(|| create_error(1))?;
-            return Ok(Administration { debit_scopes, ..administration });
+            return Ok(Administration { debit_scopes, drain_countdowns, ..administration });
         }
         if changed_height == VERSION_2_MARKER {
             let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;

@@ -115,6 +115,8 @@ pub enum Control {
     /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it sets
     /// [`ClosureState::has_peer_closed`](crate::ClosureState::has_peer_closed).
     RecordFinalHead(Arc<CertifiedHead>),
+    /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
+    CountDownDrainLimits(u32),
 }
 
 impl Control {
@@ -131,6 +133,7 @@ impl Control {
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
             Self::RecordFinalHead(_) => ProtocolVersion::V3,
+            Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
         }
     }
 }

@@ -321,6 +321,10 @@ impl Machine {
                 let is_autonomous = state.mode == LinkMode::Autonomous;
                 self.channels[peer].send_limit = is_autonomous.then_some(state.target_count);
             }
+            &Control::CountDownDrainLimits(elapsed_ms) => {
+                let get_count = |source: RegionId| self.channels[source.index()].decided_count;
+                self.administration.count_down_drain_limits(elapsed_ms, get_count);
+            }
             Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())

@@ -55,6 +55,10 @@ pub fn list_values(history: &History) -> Vec<Value> {
             "refund on a stopped channel",
             &Event::Refund { sequence: 0, transfer, reason },
         ),
+        describe_value(
+            "countdown of drain limits",
+            &Event::Control(Cow::Owned(Control::CountDownDrainLimits(250))),
+        ),
     ]);
     vectors
 }

@@ -5,6 +5,7 @@
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
 
+mod drain_clock;
 mod holds;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -15,6 +16,7 @@ use zledger_types::{
     AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request, Transfer,
 };
 
+use self::drain_clock::DrainClock;
 use self::holds::{Holds, group_holds};
 use super::admission::RecentKeys;
 use super::intake::{Intake, MAX_SMALL_WEIGHT};
@@ -115,6 +117,7 @@ pub(super) struct Batcher {
     unexecuted: VecDeque<Unexecuted>,
     pacer: Pacer,
     seal_timer: SealTimer,
+    drain_clock: DrainClock,
 }
 
 impl Batcher {
@@ -136,6 +139,7 @@ impl Batcher {
             unexecuted: VecDeque::new(),
             pacer: Pacer::new(now.monotonic_us),
             seal_timer: SealTimer::new(),
+            drain_clock: DrainClock::new(now),
         }
     }
 
@@ -181,7 +185,11 @@ impl Batcher {
         executed_height: u64,
         read_outboxes: impl FnOnce() -> (Arc<RegionView>, u64),
     ) {
-        self.holds.record_execution(executed_height, read_outboxes);
+        self.holds.record_execution(executed_height, || {
+            let outboxes = read_outboxes();
+            self.drain_clock.record_settings(&outboxes.0.administration);
+            outboxes
+        });
     }
 
     /// While set, submissions stay queued and rounds have only commands.
@@ -260,7 +268,8 @@ impl Batcher {
 
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
-        let mut due_time_us = self.seal_timer.get_due_time_us();
+        let mut due_time_us =
+            self.seal_timer.get_due_time_us().min(self.drain_clock.get_due_time_us());
         if self.can_take_submissions() {
             due_time_us = due_time_us.min(self.intake.get_due_time_us());
         }
@@ -324,6 +333,12 @@ impl Batcher {
         }
         answers.iter().for_each(|&(origin, _)| self.holds.record_answer(origin, last_height));
         self.keys.evict();
+        for request in blocks.iter().flat_map(|block| &block.requests) {
+            if let Request::Administer(it) = request {
+                self.drain_clock.record_action(&it.action, now);
+            }
+        }
+        commands.extend(self.drain_clock.poll_control(now).map(Command::Control));
         blocks[last].commands = commands;
         blocks[last].is_sealed = self.record_round(&blocks, delivery_weight, now);
         (blocks, answers)
@@ -377,9 +392,9 @@ impl Batcher {
         Ok(AssignedPositions { height, positions: positions.collect() })
     }
 
-    /// Only the destination judges the deadline of a cross-region transfer. A drain limit's end counts
-    /// from its block's time, so it could have passed already while that time is paused. A time reset
-    /// would be acknowledged without effect while that time is behind.
+    /// Only the destination judges the deadline of a cross-region transfer. Before protocol version 4,
+    /// a drain limit's end counts from its block's time, so it could have passed already while that time is
+    /// paused. A time reset would be acknowledged without effect while that time is behind.
     fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
         let Some(time) = &self.time else { return false };
         requests.iter().any(|request| match request {
@@ -387,7 +402,9 @@ impl Batcher {
                 time.is_undecidable(it) && it.credit_account.region() == self.region
             }
             Request::Administer(it) => match it.action {
-                AdminAction::LimitDrain { duration_ms: 1.., .. } => time.is_paused,
+                AdminAction::LimitDrain { duration_ms: 1.., .. } => {
+                    time.is_paused && self.drain_clock.needs_ledger_time()
+                }
                 AdminAction::ResetTime => time.is_behind,
                 _ => false,
             },

@@ -65,14 +65,7 @@ impl Region {
         let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
         let settings = LinkSettings::default();
-        let config = GatewayConfig {
-            genesis,
-            signer,
-            settings,
-            seed,
-            restore_height: 0,
-            drain_idle_times: Default::default(),
-        };
+        let config = GatewayConfig { genesis, signer, settings, seed, restore_height: 0 };
         Self::replay_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use zledger_types::{
-    AccountId, AdminAction, AdminRequest, Alarm, AlarmKind, Amount, BankId, CredentialId,
-    HoldParcel, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin, Reference, Transfer,
-    TransferId,
+    AccountId, AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Amount, BankId,
+    CredentialId, HoldParcel, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin,
+    ProtocolVersion, Reference, Transfer, TransferId,
 };
 
 use super::*;
@@ -223,4 +223,27 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
     assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);
     batcher.set_time(Some(RoundTime::default()));
     assert_eq!(batcher.build_round(LAST_HEIGHT + 2, now).0[0].commands, deferred);
+}
+
+fn create_drain_pause(id: u8) -> Submission {
+    let action = AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 1 };
+    let requests = vec![create_request(id, action)];
+    Submission { covered_height: LAST_HEIGHT, requests, ..Submission::default() }
+}
+
+#[test]
+fn drain_limit_is_refused_while_the_time_is_paused_only_before_version_4() {
+    for (protocol_version, is_refused) in
+        [(ProtocolVersion::V3, true), (ProtocolVersion::V4, false)]
+    {
+        let mut batcher = create_batcher();
+        batcher
+            .drain_clock
+            .record_settings(&Administration { protocol_version, ..Default::default() });
+        batcher.set_time(Some(RoundTime { is_paused: true, ..RoundTime::default() }));
+        batcher.push_submission((0, 0), create_drain_pause(0), NOW).unwrap();
+        let (blocks, answers) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        assert_eq!(matches!(answers[0].1, Err(SubmitError::UndecidableDeadline)), is_refused);
+        assert_eq!(blocks[0].requests.is_empty(), is_refused);
+    }
 }

@@ -433,7 +433,6 @@ fn drain_limit_ends_while_the_clocks_are_behind_ledger_time() {
     let mut region = create_region();
     set_clock_offsets(&region, -STEP_MS);
     region.run_for(5000);
-    // Both limits have the same end in ledger time.
     for command_number in [98, 99] {
         pause_drain(&mut region, command_number);
         region.run_for(4500);
@@ -443,9 +442,7 @@ fn drain_limit_ends_while_the_clocks_are_behind_ledger_time() {
     }
 }
 
-/// A known issue. The time since the command is only in memory.
 #[test]
-#[should_panic(expected = "the drain limit applies again")]
 fn restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time() {
     let mut region = create_region();
     set_clock_offsets(&region, -STEP_MS);
@@ -459,16 +456,32 @@ fn restart_revives_no_drain_limit_while_the_clocks_are_behind_ledger_time() {
 }
 
 #[test]
-fn drain_limit_is_refused_while_the_time_is_paused() {
+fn drain_limit_keeps_its_duration_when_clocks_that_were_behind_are_corrected() {
+    let mut region = create_region();
+    set_clock_offsets(&region, -STEP_MS);
+    region.run_for(30_000);
+    pause_drain(&mut region, 99);
+    set_clock_offsets(&region, 0);
+    region.run_for(4500);
+    assert_eq!(count_limiting_replicas(&region), 3, "the drain limit has ended early");
+    region.run_for(1000);
+    assert_eq!(count_limiting_replicas(&region), 0);
+}
+
+#[test]
+fn drain_limit_lasts_its_duration_while_the_time_is_paused_and_the_leader_restarts() {
     let mut region = create_region();
     region.machines[0].ports.clock_offset_ms.set(-STEP_MS);
     region.machines[1].ports.clock_offset_ms.set(STEP_MS);
     region.run_for(30_000);
+    pause_drain(&mut region, 99);
+    region.run_for(3000);
     let leader = region.wait_for_leader();
-    let action =
-        AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 20_000 };
-    let result = region.submit(leader, build_command(99, action));
-    assert!(format!("{result:?}").contains("paused or unconfirmed"), "{result:?}");
+    region.start(leader);
+    region.run_for(1900);
+    assert_eq!(count_limiting_replicas(&region), 3);
+    region.run_for(2000);
+    assert_eq!(count_limiting_replicas(&region), 0);
 }
 
 #[test]
