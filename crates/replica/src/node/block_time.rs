@@ -60,6 +60,7 @@ impl Node {
         drop(clock);
         self.clock.next_request_us =
             now.monotonic_us + if is_complete { SAMPLE_INTERVAL_US } else { RETRY_INTERVAL_US };
+        self.drop_expired_waiters(now);
         self.clock.waiters.record_request(now.monotonic_ms());
         let own_replica = self.context.replica();
         for voter in voters.into_iter().filter(|&voter| voter != own_replica) {

@@ -94,19 +94,21 @@ impl Node {
         }
         let now = ports.now();
         if self.release_answered_waiters(now, ports)? <= now.monotonic_ms() {
-            let current = self.leader_state.as_ref().map(|it| it.0);
-            self.clock.waiters.retain_items(|waiter| match waiter {
-                ClockWaiter::Submission(it, ..) | ClockWaiter::Delivery(it, _) => {
-                    Some(*it) == current
-                }
-                ClockWaiter::Reader(_, deadline_us) | ClockWaiter::Follower { deadline_us, .. } => {
-                    now.monotonic_us < *deadline_us
-                }
-            });
             self.start_clock_round(now, ports);
         }
         // The round of a sole voter is complete at once.
         self.release_answered_waiters(now, ports).map(|it| 1000 * it)
+    }
+
+    /// Drops the waiters whose leadership or timeout has ended.
+    pub(super) fn drop_expired_waiters(&mut self, now: Now) {
+        let current = self.leader_state.as_ref().map(|it| it.0);
+        self.clock.waiters.retain_items(|waiter| match waiter {
+            ClockWaiter::Submission(it, ..) | ClockWaiter::Delivery(it, _) => Some(*it) == current,
+            ClockWaiter::Reader(_, deadline_us) | ClockWaiter::Follower { deadline_us, .. } => {
+                now.monotonic_us < *deadline_us
+            }
+        });
     }
 
     /// Returns the monotonic time in milliseconds at which the other waiters need a round.

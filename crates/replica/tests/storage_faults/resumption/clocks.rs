@@ -1,7 +1,7 @@
 //! The time of a region that restarts while the other region is unreachable.
 
 use std::pin::pin;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{NodeInput, Ports, decode_block};
 use zledger_types::{
@@ -291,6 +291,20 @@ fn follower_that_reaches_only_its_leader_has_the_time_after_a_pause() {
         assert_eq!(clock.bounds, None, "{clock:?}");
         assert!(clock.unix_ms.abs_diff(get_true_time_ms(&region)) <= 100, "{clock:?}");
     }
+}
+
+#[test]
+fn clock_check_of_an_isolated_follower_times_out() {
+    let mut region = Region::create(3, 4);
+    let follower = (region.wait_for_leader() + 1) % 3;
+    region.machines[follower].is_isolated = true;
+    region.run_for(10_000);
+    let service = region.get_service(follower);
+    let (mut check, mut context) =
+        (pin!(service.check_clock()), Context::from_waker(Waker::noop()));
+    assert!(check.as_mut().poll(&mut context).is_pending());
+    region.run_for(service.get_request_timeout().as_millis() as u64 + 1000);
+    assert!(matches!(check.poll(&mut context), Poll::Ready(Err(_))), "the check has not failed");
 }
 
 #[test]
