@@ -119,7 +119,7 @@ class RegionFaults(Injector):
         await self.wait_until_ready()
 
     def _list_episodes(self) -> list[Episode]:
-        episodes: list[Episode] = [
+        return [
             self._kill_minority,
             self._pause_minority,
             self._isolate_minority,
