@@ -244,6 +244,16 @@ groups:
             Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
           runbook: docs/runbook.md#zledgerstoragedamage
 
+      - alert: ZledgerCommitRecordFailing
+        expr: >-
+          zledger_commit_record_failing == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
+          runbook: docs/runbook.md#zledgercommitrecordfailing
+
       - alert: ZledgerCertificateExpiring
         expr: >-
           zledger_certificate_expiry_timestamp_seconds{certificate=~"replica|authority"} - time() < 2592000

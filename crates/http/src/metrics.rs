@@ -62,6 +62,8 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
     ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
     ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |it| it.storage.damage_age_ms.map(convert_ms)),
+    ("key_on_data_volume", "1 if the signing key is on the data directory's volume", |it| Some(it.storage.is_key_on_data_volume?.into())),
+    ("commit_record_failing", "1 if the commit index beside the signing key cannot be written", |it| Some(it.storage.commit_record_error.is_some().into())),
     ("quarantined", "1 if the replica is quarantined", |it| Some(it.storage.quarantine.is_some().into())),
 ];
 

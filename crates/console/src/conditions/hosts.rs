@@ -68,6 +68,19 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerCommitRecordFailing",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "zledger_commit_record_failing == 1",
+        delay: "1m",
+        summary: "Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit \
+            index beside its signing key",
+        check: Check::Replica(|status, _| {
+            let cause = status.storage.commit_record_error.as_ref()?;
+            Some(format!("cannot write the commit index that detects a rollback: {cause}."))
+        }),
+    },
+    Condition {
         name: "ZledgerCertificateExpiring",
         urgency: Urgency::Ticket,
         threshold: MIN_VALIDITY_SECONDS,

@@ -144,6 +144,11 @@ pub fn list_examples() -> Vec<Example> {
     ];
     add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &damage);
     add(
+        &["ZledgerCommitRecordFailing"],
+        "detects a rollback: read-only",
+        &[("/va/1/storage/commit_record_error", json!("read-only"))],
+    );
+    add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",
         &[("/va/1/certificate_expiries/replica", expiry())],
