@@ -345,7 +345,7 @@ class _Reader:
 
         Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
         """
-        kind = self.read_variant(("none", "text", "payment", "literal"))
+        kind = self.read_variant(("none", "text", "payment", "literal", "origin"))
         if kind == "none":
             return None
         if kind == "text":
@@ -363,6 +363,12 @@ class _Reader:
         if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
             raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
         _rejection_code = self.read_optional(self.read_string)
+        if kind == "origin":
+            self.record_version(3)
+            _message_and_content_digests = self.read_bytes(16)
+            origin = (self.read_optional(self.read_integer), self.read_bool(), self.read_integer())
+            if origin != (None, False, 0):
+                raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
         return end_to_end_id
 
     def read_request(self) -> Request:

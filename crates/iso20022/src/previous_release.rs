@@ -16,10 +16,12 @@ pub fn list_previous_release_keys(instruction: &Instruction) -> Vec<PaymentKey> 
     macro_rules! add_key {
         ($($field:expr),*) => { keys.push(PaymentKey::from_value(&($($field),*))) };
     }
-    match (instruction.id_without_uetr, details.get_transaction_id()) {
-        (Some(id), _) => add_key!(0_u8, id),
-        (None, Some(id)) => add_key!(1_u8, 0_u8, id),
-        (None, None) => {}
+    if let Some(id) = instruction.id_without_uetr {
+        add_key!(0_u8, id);
+    }
+    if let Some(id) = details.get_transaction_id().filter(|_| is_flagged || details.uetr.is_none())
+    {
+        add_key!(1_u8, 0_u8, id);
     }
     let ids = [details.get_transaction_id(), end_to_end_id, details.get_instruction_id()];
     for id in (0_u8..).zip(ids).filter_map(|(index, id)| Some((index, id?))) {
@@ -35,7 +37,7 @@ pub fn list_previous_release_keys(instruction: &Instruction) -> Vec<PaymentKey> 
             None => add_key!(6_u8, content_digest, own_ids),
         }
     }
-    for is_copy_flagged in [true, is_flagged] {
+    for is_copy_flagged in [true, !is_flagged] {
         add_key!(13_u8, message_digest, content_digest, is_copy_flagged, end_to_end_id.is_none());
     }
     if is_flagged && end_to_end_id.is_none() {
