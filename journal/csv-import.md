@@ -82,7 +82,8 @@ Release 0.3.0 compared an unlabelled row with earlier debits through encodings, 
 notations, and ordered such imports with reservations. Each patch added a case, and `Invoice 4711` saved
 as `Inv 4711` was still paid twice: an edited file and next month's file are the same data. The caller now
 names the payments, and all of that is deleted. The import's source, with its unit tests, went from 5,216
-to 2,889 lines.
+to 2,889 lines, and without them from 4,486 to 2,632. About 400 of those are new: control totals, content
+markers, and the lookups of what earlier releases paid.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
