@@ -44,8 +44,8 @@ A fixed 1,232 bytes would also fit every path, but needs 14% more packets. It wa
 
 **raft-rs**
 
-- The driver uses `Raft` without `RawNode`, so it implements the `Ready` contract itself. Votes,
-  vote requests and acknowledgements wait for the write that covers them. `persisted` falls when a
+- The driver uses `Raft` without `RawNode`, so it implements the `Ready` contract itself. Votes
+  and acknowledgements wait for the write that covers them, and a candidate leads only after its own. `persisted` falls when a
   suffix is replaced, also for writes in flight. The stored commit index covers only durable entries.
 - `Storage::entries` may return a prefix or `LogTemporarilyUnavailable`. Any other error would start
   a snapshot or panic, and is never returned.

@@ -44,6 +44,10 @@ define_counters! {
     DiskWipe: "A replica restarted with an empty disk.",
     Pause: "A process was paused.",
     ActorStall: "One actor was stalled while the others ran.",
+    FileSync: "A file or a directory was synced.",
+    SlowDisk: "The syncs of some machines took 0.1 to 4 s.",
+    Starvation: "Some processes ran for 5% of the time.",
+    SlowReplicaPhase: "A region had to keep, replace and elect its leader beside those two faults.",
     InputShed: "An input was dropped, as at a full queue.",
     MinorityClocksAhead: "The clocks of a minority of a region stepped forward.",
     MinorityClocksBehind: "They stepped backward.",
@@ -154,6 +158,10 @@ impl Coverage {
         if is_reached {
             self.count(counter);
         }
+    }
+
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.0[counter as usize].load(Ordering::Relaxed)
     }
 
     pub fn get_counts(&self) -> Counts {

@@ -39,6 +39,8 @@ pub(crate) enum FaultKind {
     CutLink,
     IsolateRegion,
     Hover,
+    SlowDisks,
+    Starvation,
 }
 
 impl FaultKind {
@@ -206,6 +208,15 @@ impl World {
             FaultKind::RegionRollback => self.prepare_region_rollback(region, until_us),
             FaultKind::Wipe => self.wipe_disk(address),
             FaultKind::Pause | FaultKind::Stall => self.suspend_process(kind, address, until_us),
+            FaultKind::SlowDisks => {
+                let (targets, sync_us) = (self.draw_subset(address), self.draw_sync_us());
+                let until_us = self.scenario.safety_end_us.min(until_us + 2 * sync_us);
+                self.slow_down_disks(&targets, sync_us, until_us);
+            }
+            FaultKind::Starvation => {
+                let targets = self.draw_subset(address);
+                self.starve_processes(&targets, until_us);
+            }
             FaultKind::Shedding => {
                 let class = self.random.choose_item(&SheddingClass::ALL);
                 if let Some(process) = &mut self.machines[address].process {

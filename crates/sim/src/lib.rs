@@ -31,6 +31,7 @@ mod random;
 mod region_restore;
 mod region_rollback;
 mod scenario;
+mod slow_replicas;
 mod upgrade;
 mod wan;
 mod workload;

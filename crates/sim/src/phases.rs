@@ -48,6 +48,9 @@ impl World {
             self.wait_for_replies("every region activates the protocol version")?;
             self.run_recovery()?;
         }
+        if self.check_slow_replicas()? {
+            self.run_recovery()?;
+        }
         self.recover_time()
     }
 
@@ -188,9 +191,18 @@ impl World {
     }
 
     pub fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
+        self.wait_within(LIVENESS_TIMEOUT_US, condition, is_met)
+    }
+
+    pub fn wait_within(
+        &mut self,
+        timeout_us: u64,
+        condition: &str,
+        is_met: impl Fn(&Self) -> bool,
+    ) -> Verdict {
         let start_us = self.now_us;
         while !is_met(self) {
-            if self.now_us >= start_us + LIVENESS_TIMEOUT_US {
+            if self.now_us >= start_us + timeout_us {
                 let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }

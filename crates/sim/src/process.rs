@@ -86,6 +86,8 @@ pub(crate) struct ThreadState {
     /// The time of the next step. An event for any other time is obsolete.
     pub due_us: Option<u64>,
     pub stalled_until_us: u64,
+    /// The effects of the last step, while it waits for a slow disk.
+    pub effects_after_sync: Option<Vec<Effect>>,
     pub has_failed: bool,
 }
 

@@ -113,6 +113,7 @@ impl Scenario {
             .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
             .collect();
         fault_weights.push((FaultKind::Stall, 1));
+        fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
 
         Self {
             region_count,
