@@ -437,8 +437,12 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   );
 });
 
-test("a silent replica or region delays no other figure", async () => {
+test("a silent replica or region delays no other figure", async (context) => {
   const indexes = [...(cluster.regions.va?.replicas.keys() ?? [])];
+  const resumeReplicas = () =>
+    Promise.allSettled(indexes.map((it) => cluster.runCommand(`dev resume va ${it}`)));
+  // After a failure, the load would wait for a paused replica forever.
+  context.after(resumeReplicas);
   await cluster.runCommand("dev pause va 1");
   await waitForText("[data-region=va]", /1\s+unreachable.*Replica 1: timed out/s);
   // The age counts from the replica's last reply, which precedes the timeout of 3 s.
@@ -454,7 +458,7 @@ test("a silent replica or region delays no other figure", async () => {
   await waitForText("[data-region=fra]", /^fra\s+[01] s ago\s+(\d) of \1 ready/);
   await waitForText("#links", /sg → fra\s+connected[^\n]*\s[01] s ago/);
   await saveScreenshot("silent-region");
-  for (const index of indexes) await cluster.runCommand(`dev resume va ${index}`);
+  await resumeReplicas();
   await waitForText("[data-region=va]", /(\d) of \1 ready/);
 });
 
