@@ -177,3 +177,12 @@ Single runs of a development build, on a 32-core machine shared with compile job
 - An attestation is signed with the replica's key, so the chain proves access to that host, and
   names the operator only in free text.
 - The disk limit is that of the replica that receives the request, not the leader's.
+
+## A self-restart died of SIGPIPE
+
+A region once was not ready 90 s after its derived files were damaged. A tester traced it: `CommandExt::exec`
+restores the default action of SIGPIPE before `execve`, while the API threads still write replies. One write to a
+closed connection in that window ended the process, in 1 of 192 restarts under load, and systemd counts SIGPIPE as a clean
+exit. The earlier guess, the mirror's readiness rule, was wrong. The replica now calls `execv`, which leaves the signal
+ignored. Ignoring it again in `pre_exec` would only shorten the window. `scrub_repairs_flipped_bits_on_every_running_replica` raises the
+signal inside the call.

@@ -2,10 +2,11 @@
 
 mod logger;
 
+use std::convert::Infallible;
+use std::ffi::{CString, OsString};
 use std::io;
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -96,7 +97,7 @@ fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
-        Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+        Exit::Restart => match replace_process().context("cannot restart the replica")? {},
     }
 }
 
@@ -115,13 +116,17 @@ fn check_authority_expiry(config: &ServerConfig) -> anyhow::Result<()> {
 
 /// Runs the same command in place of this process, and returns only on failure. The call is on the
 /// main thread, which keeps the signal that a supervisor has requested for its own death.
-fn replace_process() -> io::Error {
+///
+/// `CommandExt::exec` would first restore the default action of SIGPIPE, which ends the process if
+/// another thread then writes to a closed connection.
+fn replace_process() -> io::Result<Infallible> {
     flush_log();
-    let mut arguments = std::env::args_os();
+    let convert = |text: OsString| CString::new(text.into_vec());
+    let arguments: Vec<_> = std::env::args_os().map(convert).collect::<Result<_, _>>()?;
     // An upgrade may have removed the binary's path.
     let path = std::env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+    let path = convert(path.unwrap_or_else(|| "/proc/self/exe".into()).into())?;
+    Ok(nix::unistd::execv(&path, &arguments)?)
 }
 
 /// A panic is a violated invariant, and must stop every thread in any build profile.

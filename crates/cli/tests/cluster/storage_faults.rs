@@ -10,8 +10,8 @@ use zledger_client::api::{LinkMode, Status, TransferRequest, TreeName};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, wait_for_value,
-    wait_until,
+    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, compile_shim,
+    wait_for_value, wait_until,
 };
 
 /// Enough for the bits that `corrupt_disk` flips on different replicas to be sectors apart.
@@ -136,9 +136,14 @@ async fn flipped_truncated_wiped_and_interrupted_replicas_repair_themselves() {
     cluster.check_invariants().await;
 }
 
+/// Each replica restarts itself for the repair, and gets a SIGPIPE while it does.
 #[tokio::test]
 async fn scrub_repairs_flipped_bits_on_every_running_replica() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
+    let (_shim_directory, library) = compile_shim("storage_faults");
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library.into()));
+    })
+    .await;
     let transfers = send_transfers(&cluster).await;
     let replicas = cluster.topology.list_replicas();
     for replica in &replicas {
