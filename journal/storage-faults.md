@@ -136,6 +136,11 @@ The maintenance thread writes the record with `commit-index`, so the commit path
 | It is removed after a restore of the region, a creation, or a rejoin with an older log | Those give up history on purpose. A repeated restore can have lower terms |
 | A failed write only shows in the status | The replica is then as safe as in 0.3, and keys on a read-only mount keep working |
 
+The cost is availability. Three old directories of seven, or one of three, used to pass unnoticed after a power cut, and the
+newest log won. They are now known to be behind, the quorum rule still allows for one more that is not known, and so the region
+waits for an attestation, as it does after as many wipes. Counting them as unverified, with only a lower bound on the candidate's
+log, would avoid that. It was rejected: four old directories could then elect a log that lacks what their records had not stored.
+
 What remains is a rollback of whole machines, for which the proof of entry 8 holds, and a copy that lacks only the last 50 ms,
 or 2 s with a power cut. Closing that gap takes a second sync for each commit.
 

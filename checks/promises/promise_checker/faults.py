@@ -250,6 +250,8 @@ class RegionFaults(Injector):
         await self.apply_fault("kill", replicas)
         for replica in replicas:
             self.cluster.clear_runtime_directory(self.region, replica)
+        for replica in restored:
+            self.cluster.remove_commit_record(self.region, replica)
         await self.apply_fault("rejoin", lagging)
         await self.apply_fault("restore-disk", restored)
         await self.apply_fault("restart", lagging)

@@ -37,6 +37,7 @@ async fn reboot_with_two_old_disks(
     cluster.kill_replicas(&replicas[..4]).await;
     replicas.iter().for_each(|replica| cluster.remove_marker(replica));
     for replica in &replicas[2..4] {
+        cluster.remove_commit_record(replica);
         controller.restore_disk(replica).await.unwrap();
     }
     for replica in &replicas[4..] {
@@ -146,6 +147,7 @@ async fn check_grown_region(is_formatted: bool) {
         controller.restart(&replicas[0]).await.unwrap();
     } else {
         cluster.remove_marker(&replicas[0]);
+        cluster.remove_commit_record(&replicas[0]);
         controller.restore_disk(&replicas[0]).await.unwrap();
     }
     assert_waits_for_voters(&cluster, &replicas[0], "[1, 2]").await;
@@ -169,9 +171,7 @@ async fn settle_after_saving_disks() -> TestCluster {
 
 /// Returns the commit index beside the signing key of `replica`, or 0.
 fn read_recorded_index(cluster: &TestCluster, replica: &ReplicaName) -> u64 {
-    let directory = cluster.load_config(replica).signing_key.with_file_name(".");
-    let mut paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.to_string_lossy().contains("commit-index-"));
+    let path = cluster.find_commit_record(replica);
     let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
     bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
 }

@@ -370,6 +370,7 @@ async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_reg
     for entry in std::fs::read_dir(config.runtime_directory).unwrap() {
         std::fs::remove_file(entry.unwrap().path()).unwrap();
     }
+    cluster.remove_commit_record(&removed);
     cluster.controller.restore_disk(&removed).await.unwrap();
     wait_until("the replica reports its removal", async || {
         json!(cluster.get_replica_status(&removed).await).to_string().contains("it was removed")

@@ -171,6 +171,7 @@ async fn check_restored_disk(marker_state: MarkerState) {
         record.commit_transfers().await;
         cluster.kill_replicas(majority).await;
         phases.start_next().await;
+        cluster.remove_commit_record(restored);
         match marker_state {
             MarkerState::Current => {}
             MarkerState::Removed => cluster.remove_marker(restored),

@@ -23,7 +23,7 @@ fn create_cluster_twice(replica_count: u8) -> (Vec<MemoryDisk>, Region) {
 
 fn reboot_with_disks(region: &mut Region, disks: &[MemoryDisk]) {
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    region.machines.iter_mut().zip(disks).for_each(|(machine, disk)| machine.disk = disk.clone());
+    (0..).zip(disks).for_each(|(index, disk)| region.restore_machine(index, disk.clone()));
     region.start_all();
 }
 
@@ -53,7 +53,7 @@ fn earlier_cluster_does_not_resume_beside_a_disk_of_the_later_one() {
 fn log_is_not_repaired_from_an_earlier_cluster() {
     let (earlier_disks, mut region) = create_cluster_twice(3);
     region.kill_all();
-    region.machines[0].disk = earlier_disks[0].clone();
+    region.restore_machine(0, earlier_disks[0].clone());
     let disk = &region.machines[1].disk;
     damage_file(disk, &list_segments(disk)[1], Damage::Removal, 0);
     [0, 1].into_iter().for_each(|index| region.start(index));

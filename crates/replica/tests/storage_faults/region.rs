@@ -197,6 +197,11 @@ impl Region {
         format_directory(&disk, &machine.signer, origin, [index as u8; 16]).unwrap();
     }
 
+    /// Replaces the data directory, and leaves no commit index beside the key that shows it.
+    pub fn restore_machine(&mut self, index: usize, disk: MemoryDisk) {
+        (self.machines[index].disk, self.machines[index].key_disk) = (disk, MemoryDisk::new());
+    }
+
     pub fn try_start(&mut self, index: usize) -> io::Result<()> {
         self.kill(index);
         self.start_count += 1;

@@ -171,6 +171,22 @@ impl TestCluster {
         entries.into_iter().for_each(|entry| std::fs::remove_file(entry.unwrap().path()).unwrap());
     }
 
+    /// Returns the path of the commit index beside the replica's signing key, once it exists.
+    pub fn find_commit_record(&self, replica: &ReplicaName) -> Option<std::path::PathBuf> {
+        let directory = self.load_config(replica).signing_key.with_file_name(".");
+        let mut entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+        let entry =
+            entries.find(|it| it.file_name().to_string_lossy().starts_with("commit-index-"));
+        entry.map(|entry| entry.path())
+    }
+
+    /// Hides a rollback of the stopped replica, as a restore of its whole machine does.
+    pub fn remove_commit_record(&self, replica: &ReplicaName) {
+        self.find_commit_record(replica)
+            .into_iter()
+            .for_each(|it| std::fs::remove_file(it).unwrap());
+    }
+
     /// Looks up `requests`, which bank 1 sent, at `replica`. Each of them must exist.
     pub async fn lookup_transfers(
         &self,
