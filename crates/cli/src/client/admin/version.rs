@@ -26,7 +26,21 @@ pub async fn run(administrator: &Administrator, Arguments { version }: Arguments
              for all regions",
         )?;
     }
+    warn_of_unrecorded_certificates(administrator).await;
     Ok(())
+}
+
+/// The activation permits the command that ends them, but cannot know which are genuine.
+async fn warn_of_unrecorded_certificates(administrator: &Administrator) {
+    for region in &administrator.regions {
+        let status = administrator.session.client.get_status(region).await;
+        if status.is_ok_and(|it| !it.is_listing_enforced) {
+            eprintln!(
+                "warning: release 0.1 created this ledger, so {region} accepts certificates that its \
+                 chain does not record; run `zledger admin credential record-initial`"
+            );
+        }
+    }
 }
 
 /// Gives the scope `home_checked` to each bank that has ISO 20022 payments outside its home region, so
