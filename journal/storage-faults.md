@@ -106,6 +106,11 @@ The rule is now that nothing unreadable is overwritten until its contents are kn
   abstains. Its other use was to allow an attestation, so a first `--attest-disk` now ends the wait.
 - **A repaired log that covers the rejoin marker has lost nothing**, and is not behind.
 
+The first version also gave up when half of the voters were proven and had no leader, as a repair does for a gap. Simulator seed
+8100206 then left two of three voters behind while members changed. They gave up within 250 ms, which only that rule allows, and
+it counts the voters that the replying peer has executed, which may be outdated. The rule no longer ends this wait, so a region
+of two needs an operator for a permanently unreadable end of a log.
+
 Rejected: returning to `retained-*` when it becomes readable. The replica may have voted or acknowledged since, so that
 needs a second kind of proof in consensus.
 

@@ -93,6 +93,17 @@ fn read_errors_in_the_logs_of_a_majority_of_followers_need_no_operator() {
 }
 
 #[test]
+fn peer_without_a_leader_does_not_make_a_replica_give_up_its_unreadable_log() {
+    let mut region = Region::create(2, 20);
+    make_log_unreadable(&region, 0);
+    region.start(0);
+    region.run_for(LONG_FAULT_MS);
+    assert_waiting(&mut region, 0, "a successful read");
+    give_up_unreadable_data(&mut region, 0);
+    region.check_history();
+}
+
+#[test]
 fn permanently_unreadable_data_of_a_minority_is_replaced_also_after_a_power_cut() {
     let mut region = Region::create(7, 100);
     for must_reboot in [false, true] {
