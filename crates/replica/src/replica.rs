@@ -19,8 +19,8 @@ use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallHost, Executor, GatewayHost, Health, KeyDirectory, LogHost, Maintenance, MirrorHost, Node,
-    Ports, Preallocation, Service, Settings,
+    CallHost, Executor, GatewayHost, Health, HostRecordWriter, KeyDirectory, LogHost, Maintenance,
+    MirrorHost, Node, Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -54,6 +54,7 @@ pub struct Replica<P> {
     pub mirror: MirrorHost,
     pub calls: CallHost,
     pub maintenance: Maintenance,
+    pub host_record: HostRecordWriter,
     pub service: Service<P>,
     pub health: Arc<Health>,
 }
@@ -146,6 +147,7 @@ impl<P: Ports> Replica<P> {
             mirror: MirrorHost::new(context.clone(), mirror),
             calls: CallHost::new(context.clone(), incarnation, repair),
             maintenance: Maintenance::new(context.clone(), disk, base_height),
+            host_record: HostRecordWriter::new(context.clone()),
             service: Service::new(context, ports),
             health,
         })

@@ -49,7 +49,7 @@ fn check_forgetful_replica_stays_behind(damage: impl FnOnce(&mut Region, MemoryD
 
 #[test]
 fn detected_rollback_survives_a_reboot() {
-    check_forgetful_replica_stays_behind(|region, backup| region.restore_machine(0, backup));
+    check_forgetful_replica_stays_behind(|region, backup| region.machines[0].disk = backup);
 }
 
 #[test]

@@ -180,6 +180,13 @@ impl TestCluster {
         entry.map(|entry| entry.path())
     }
 
+    /// Returns the commit index beside the signing key of `replica`, or 0.
+    pub fn read_recorded_index(&self, replica: &ReplicaName) -> u64 {
+        let path = self.find_commit_record(replica);
+        let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
+        bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
+    }
+
     /// Hides a rollback of the stopped replica, as a restore of its whole machine does.
     pub fn remove_commit_record(&self, replica: &ReplicaName) {
         self.find_commit_record(replica)
