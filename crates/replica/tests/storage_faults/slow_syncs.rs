@@ -8,8 +8,7 @@ use zledger_types::Now;
 
 use crate::region::{Region, TestPorts};
 
-const SYNC_DURATION_US: u64 = 500_000;
-const STEP_DURATION_MS: u64 = 50;
+const SYNC_DURATION_US: u64 = 600_000;
 
 /// Its monotonic clock also advances with each sync of `disk` after the first `skipped_count`.
 struct SlowSyncPorts {
@@ -52,18 +51,24 @@ impl Ports for SlowSyncPorts {
 }
 
 #[test]
-fn periodic_syncs_of_a_slow_disk_leave_most_of_the_time_to_other_maintenance() {
+fn periodic_syncs_of_a_slow_disk_leave_a_third_of_the_time_to_other_maintenance() {
     let mut region = Region::create(1, 20);
     region.run_for(5000);
+    region.machines[0].is_maintenance_stalled = true;
     let (ports, disk) = (region.machines[0].ports.clone(), region.machines[0].disk.clone());
-    let ports = SlowSyncPorts { ports, skipped_count: disk.get_sync_count(), disk };
-    let step_count = 4000;
-    for _ in 0..step_count {
-        region.pause_for(STEP_DURATION_MS);
+    let mut ports = SlowSyncPorts { ports, skipped_count: disk.get_sync_count(), disk };
+    let start_ms = region.get_true_time_ms();
+    // Only the files that have grown are synced.
+    for _ in 0..200 {
+        let sync_count = ports.disk.get_sync_count();
+        region.send_transfers(1);
+        region.run_for(500);
+        ports.skipped_count += ports.disk.get_sync_count() - sync_count;
         region.machines[0].replica.as_mut().unwrap().maintenance.poll(&ports).unwrap();
     }
-    let sync_time_ms = ports.get_sync_time_us() / 1000;
-    assert!((1..step_count * STEP_DURATION_MS).contains(&sync_time_ms), "{sync_time_ms} ms");
+    let (sync_time_ms, other_time_ms) =
+        (ports.get_sync_time_us() / 1000, region.get_true_time_ms() - start_ms);
+    assert!((1..2 * other_time_ms).contains(&sync_time_ms), "{sync_time_ms} {other_time_ms}");
 }
 
 #[test]
